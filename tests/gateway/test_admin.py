@@ -254,6 +254,21 @@ async def test_the_seats_of_a_retired_roster_can_return_under_a_new_id(rig: Rig)
     assert current.id != first.id
 
 
+async def test_a_fingerprint_with_other_scores_for_the_same_weights_is_seated_only_by_name(rig: Rig) -> None:
+    rig.puppet.offer({"firm-01": ["narrow", "model-1"]})
+    present, former = offers = rig.puppet.servers[0].offers
+    offers[:] = replace(present, probe="other scores"), replace(former, successor="narrow")
+    rig.puppet.report([])
+
+    async def offered() -> bool:
+        return (await rig.admin.get("/v1/admin/rosters"))["offers"] == {"firm-01": ["model-1"]}
+
+    await until(offered)
+    assert "offers no other model" in await enbanc(rig, "rosters", "roll-out", "firm-01", status=1)
+    assert "has model narrow" in await enbanc(rig, "rosters", "roll-out", "firm-01", "narrow")
+    assert "has model model-1" in await enbanc(rig, "rosters", "roll-out", "firm-01", "model-1")
+
+
 async def test_a_model_goes_by_its_former_fingerprint_only_if_a_roster_has_that(rig: Rig) -> None:
     rig.puppet.offer({"firm-01": ["present", "model-1", "newer", "newer's former"]})
     present, former, newer, unused = (offers := rig.puppet.servers[0].offers)

@@ -5,7 +5,7 @@ import pytest
 
 from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.firms import load_model
-from tests.models.tiny import TEXT, add_conventions, save_adapter, save_tiny
+from tests.models.tiny import TEXT, add_conventions, assert_close, save_adapter, save_tiny
 
 torch = pytest.importorskip("torch")
 pytest.importorskip("peft")
@@ -29,7 +29,7 @@ def test_an_adapter_gives_the_probabilities_of_peft(tmp_path, architecture, opti
     network = save_adapter(tmp_path, architecture, **options)
     expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1).numpy()
     adapted, base = load_model(tmp_path / "adapter"), load_model(tmp_path / "base")
-    np.testing.assert_allclose(adapted.probabilities(0, TEXT), expected, rtol=1e-3, atol=1e-9)
+    assert_close(adapted, TEXT, expected)
     assert not np.allclose(base.probabilities(0, TEXT), expected, rtol=0.1)
     assert adapted.fingerprint != base.fingerprint
 
@@ -70,7 +70,7 @@ def test_missing_adapter_weights_are_not_made_up(tmp_path):
 
 def test_dora_is_refused(tmp_path):
     save_adapter(tmp_path, use_dora=True)
-    with pytest.raises(ModelError, match="no repeatable form"):
+    with pytest.raises(ModelError, match="a DoRA adapter"):
         load_model(tmp_path / "adapter")
 
 

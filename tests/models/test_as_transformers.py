@@ -4,7 +4,6 @@ import datetime
 import json
 import shutil
 
-import numpy as np
 import pytest
 import tokenizers
 
@@ -18,6 +17,7 @@ from tests.models.tiny import (
     TEXT,
     THINKING,
     add_conventions,
+    assert_close,
     byte_level_tokenizer,
     save_adapter,
     save_tiny,
@@ -50,7 +50,7 @@ def test_whole_weights_beside_an_adapter_are_its_base(tmp_path):
     save_tiny(both := tmp_path / "adapter", seed=1)
     network = transformers.AutoModelForCausalLM.from_pretrained(both).requires_grad_(False)
     expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1).numpy()
-    np.testing.assert_allclose(load_model(both).probabilities(0, TEXT), expected, rtol=1e-3, atol=1e-9)
+    assert_close(load_model(both), TEXT, expected)
     (both / "model.safetensors").rename(both / "pytorch_model.bin")
     with pytest.raises(ModelError, match="can run code"):
         load_model(both)
@@ -93,7 +93,7 @@ def test_an_adapter_may_add_the_token_that_ends_its_texts(tmp_path):
     assert tokenizer.vocabulary.ends == (0, 600)
     assert tokenizer.encode_messages(ASKED) == as_transformers(adapter, ASKED)
     expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :601].softmax(-1).numpy()
-    np.testing.assert_allclose(load_model(adapter).probabilities(0, TEXT), expected, rtol=1e-3, atol=1e-9)
+    assert_close(load_model(adapter), TEXT, expected)
 
 
 def test_declaring_what_the_file_has_changes_no_fingerprint(tmp_path):

@@ -44,7 +44,7 @@ def model(folder):
 
 def test_rosters_of_the_first_release_still_know_the_model(model):
     """That release printed both digests. They cover the bits of its scores."""
-    assert (model.formers[0].fingerprint, probe(model)) == (
+    assert (model.formers[-1].fingerprint, probe(model.formers[-1])) == (
         "9d6d7241a168f4dd",
         "5bc4935c6e3033fe0a994d0843455812",
     )

@@ -11,7 +11,8 @@ from enbanc.models.card import ModelError
 from enbanc.models.check import check
 from enbanc.models.firms import load_model
 from enbanc.models.hf.machine import Machine
-from tests.models.tiny import save_tiny
+from tests.models.families import FAMILIES, save_family
+from tests.models.tiny import assert_close, require_same_in_random_trees, save_tiny
 
 torch = pytest.importorskip("torch")
 pytestmark = pytest.mark.heavy
@@ -37,36 +38,16 @@ def test_probabilities_are_those_of_transformers_and_do_not_depend_on_cuts(tmp_p
     expected = network(torch.tensor(TEXT[None, :300]).long()).logits[0, :, :600].softmax(-1).numpy()
     for size in (1, 2, 33, 34, 299, 300):
         resumed = model.probabilities(0, TEXT[:size])
-        np.testing.assert_allclose(resumed, expected[size - 1], rtol=1e-3, atol=1e-9)
+        assert_close(model, TEXT[:size], expected[size - 1])
         np.testing.assert_array_equal(resumed, model.probabilities(size, TEXT[:size]))
-    assert model.context == changes.get("sliding_window", 1024)
+    assert model.context == 1024
 
 
 @pytest.mark.parametrize("budget_mib", ["4096", "0"])
 def test_random_trees_rollbacks_and_evictions_never_change_a_bit(tmp_path, monkeypatch, budget_mib):
     monkeypatch.setenv("ENBANC_KV_CACHE_MIB", budget_mib)
     save_tiny(tmp_path)
-    model, fresh, random = load_model(tmp_path), load_model(tmp_path), np.random.default_rng(1)
-    trunks = {1: [0], 2: TEXT[:30].tolist(), 3: TEXT[:250].tolist()}
-    for _ in range(25):
-        tokens, places = [], []
-        for handle in random.integers(1, 4, 4).tolist():
-            trunk, start, branches = trunks[handle], len(tokens), [[]]
-            tokens += trunk
-            for _ in range(6):
-                branches.append([*branches[random.integers(len(branches))], int(random.integers(5, 7))])
-            for branch in branches[random.integers(3) :]:
-                places.append((handle, start, len(trunk), len(tokens), len(branch)))
-                tokens += branch
-            back = max(1, len(trunk) - 3) if random.random() < 0.2 else len(trunk)
-            trunks[handle] = trunk[:back] + branches[random.integers(7)] + [9] * int(random.integers(2))
-        asks = np.zeros(len(places), ASK)
-        asks[["handle", "trunk", "trunk_size", "branch", "branch_size"]] = places
-        batch = Batch(np.array(tokens, np.int32), asks)
-        rows = list(model.rows(batch))
-        for position in random.integers(len(asks), size=8):
-            fresh.forget(0)
-            np.testing.assert_array_equal(rows[position], fresh.probabilities(0, batch.prefix(position)))
+    require_same_in_random_trees(load_model(tmp_path), load_model(tmp_path), [[0], TEXT[:30], TEXT[:250]])
 
 
 @pytest.fixture
@@ -100,7 +81,7 @@ def test_no_cache_is_dropped_within_the_declared_space(tmp_path, monkeypatch, to
         tokens_run.clear()
         for handle in range(sessions):
             model.probabilities(handle, TEXT[:size])
-    assert tokens_run == [1] * 14
+    assert tokens_run == [1] * 29
 
 
 def test_the_number_of_threads_changes_no_bit(tmp_path, monkeypatch):
@@ -125,10 +106,11 @@ def test_it_passes_the_worker_check(tmp_path):
     [
         ("gpt2", {}),
         ("qwen3", {"rope_parameters": {"rope_type": "default", "rope_theta": 1e6}, "head_dim": 128}),
+        *((family, {}) for family in ("gemma2", "phi3", "gpt_oss")),
     ],
 )
 def test_another_instruction_set_gives_the_same_fingerprint_and_bits(tmp_path, family, options):
-    save_tiny(tmp_path, family, **options)
+    save_family(tmp_path, family) if family in FAMILIES else save_tiny(tmp_path, family, **options)
     script = """
 import numpy as np, pathlib
 from enbanc.models.firms import load_model
@@ -146,7 +128,7 @@ print(model.fingerprint, model.probabilities(0, np.arange(300, dtype=np.int32)).
 def test_a_network_that_looks_across_a_pass_is_refused(tmp_path, monkeypatch, across):
     norm = type(save_tiny(tmp_path).model.norm)
     monkeypatch.setattr(norm, "forward", lambda self, x: across(x))
-    with pytest.raises(ModelError, match="no repeatable form"):
+    with pytest.raises(ModelError, match="its own kind of normalization"):
         load_model(tmp_path)
 
 
@@ -197,26 +179,12 @@ def test_missing_weights_are_not_made_up(tmp_path):
         load_model(tmp_path)
 
 
-@pytest.mark.parametrize(
-    ("architecture", "changes"),
-    [
-        ("mixtral", {}),
-        ("gemma2", {}),
-        ("llama", {"rope_parameters": {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}}),
-    ],
-)
-def test_an_architecture_that_cannot_be_made_repeatable_is_refused(tmp_path, architecture, changes):
-    save_tiny(tmp_path, architecture, **changes)
-    with pytest.raises(ModelError, match="no repeatable form"):
-        load_model(tmp_path)
-
-
 def test_a_setting_that_only_rare_text_reaches_is_in_the_fingerprint(tmp_path):
     for clip in (1e4, 2e4):
         save_tiny(tmp_path / str(clip), "olmo", clip_qkv=clip)
     one, other = (load_model(folder) for folder in tmp_path.iterdir())
     assert one.fingerprint != other.fingerprint
-    assert one.formers[0].fingerprint == other.formers[0].fingerprint
+    assert one.formers[-1].fingerprint == other.formers[-1].fingerprint
 
 
 def test_writing_over_loaded_weights_changes_no_score(tmp_path):

@@ -15,7 +15,7 @@ pytestmark = pytest.mark.heavy
 async def test_reuse_and_waiting_for_room_change_no_token(tmp_path, start_cluster, monkeypatch):
     flags = ["--coordinators", "1"]
     for firm, architecture in enumerate(["llama", "qwen3"]):
-        save_tiny(tmp_path / str(firm), architecture, firm)
+        save_tiny(tmp_path / str(firm), architecture, firm, num_hidden_layers=4)
         add_conventions(tmp_path / str(firm), "Write as a careful solicitor would. " * 12 + TEMPLATE)
         flags += ["--model", str(tmp_path / str(firm))]
     monkeypatch.setenv("ENBANC_KV_CACHE_MIB", "1")

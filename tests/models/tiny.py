@@ -6,6 +6,7 @@ import json
 import numpy as np
 import tokenizers
 
+from enbanc.decoding.arrays import ASK, Batch
 from enbanc.models.standins import held_out_documents
 
 TEXT = np.random.default_rng(0).integers(2, 600, 70, np.int32)
@@ -55,6 +56,14 @@ def save_tiny(folder, architecture="llama", seed=0, **changes):
         sizes["num_key_value_heads"] = 2
     tokens = {"vocab_size": 610, "bos_token_id": 0, "eos_token_id": 0, "pad_token_id": None}
     options = {**sizes, **tokens, "max_position_embeddings": 1024, "initializer_range": 0.2, **changes}
+    if architecture == "gemma3":  # It also reads images, and so nests its config.
+        vision = {**sizes, "image_size": 28, "patch_size": 14}
+        options = {
+            "text_config": options,
+            "vision_config": vision,
+            "mm_tokens_per_image": 4,
+            "eos_token_id": 0,
+        }
     torch.manual_seed(seed)
     network = transformers.AutoModelForCausalLM.from_config(
         transformers.AutoConfig.for_model(architecture, **options)
@@ -62,6 +71,36 @@ def save_tiny(folder, architecture="llama", seed=0, **changes):
     network.save_pretrained(folder)
     (folder / "tokenizer.json").write_text(byte_level_tokenizer(), encoding="utf-8")
     return network.eval().requires_grad_(False)
+
+
+def assert_close(model, prefix, expected):
+    """To Transformers' probabilities, as nearly as each width of state allows."""
+    np.testing.assert_allclose(model.widened().probabilities(0, prefix), expected, rtol=1e-3, atol=1e-9)
+    np.testing.assert_allclose(model.probabilities(0, prefix), expected, rtol=0.05, atol=1e-9)
+
+
+def require_same_in_random_trees(model, fresh, three_texts):
+    """Sessions share passes, accept drafts and roll back. `fresh` reads each prefix alone and anew."""
+    trunks, random = dict(enumerate(map(list, three_texts), 1)), np.random.default_rng(1)
+    for _ in range(25):
+        tokens, places = [], []
+        for handle in random.integers(1, 4, 4).tolist():
+            trunk, start, branches = trunks[handle], len(tokens), [[]]
+            tokens += trunk
+            for _ in range(6):
+                branches.append([*branches[random.integers(len(branches))], int(random.integers(5, 7))])
+            for branch in branches[random.integers(3) :]:
+                places.append((handle, start, len(trunk), len(tokens), len(branch)))
+                tokens += branch
+            back = max(1, len(trunk) - 3) if random.random() < 0.2 else len(trunk)
+            trunks[handle] = trunk[:back] + branches[random.integers(7)] + [9] * int(random.integers(2))
+        asks = np.zeros(len(places), ASK)
+        asks[["handle", "trunk", "trunk_size", "branch", "branch_size"]] = places
+        batch = Batch(np.array(tokens, np.int32), asks)
+        rows = list(model.rows(batch))
+        for position in random.integers(len(asks), size=8):
+            fresh.forget(0)
+            np.testing.assert_array_equal(rows[position], fresh.probabilities(0, batch.prefix(position)))
 
 
 def save_adapter(folder, architecture="llama", sizes=None, **options):

@@ -23,10 +23,10 @@ _log = structlog.get_logger()
 
 
 class _Held(NamedTuple):
-    model: Model
     offers: list[Offer]
-    """One for each of its fingerprints."""
-    pool: Pool | None
+    """One for each of its fingerprints, the present one first."""
+    models: dict[str, Model]
+    pools: dict[str, Pool]
 
 
 class Holdings:
@@ -54,18 +54,17 @@ class Holdings:
     @property
     def models(self) -> dict[str, Model]:
         """By fingerprint. If two folders hold one model, the earlier serves."""
-        each = (held.model.by_fingerprint() for held in reversed(self._held.values()))
-        return {fingerprint: model for names in each for fingerprint, model in names.items()}
+        return {name: model for held in reversed(self._held.values()) for name, model in held.models.items()}
 
     @property
     def offers(self) -> list[Offer]:
-        """Former fingerprints come last, since a link ends if it is sent more than it allows."""
-        offers = dict.fromkeys(offer for held in self._held.values() for offer in held.offers)
-        return sorted(offers, key=lambda offer: bool(offer.successor))[: 2 * MAX_MODELS]
+        """The oldest fingerprints come last, since a link ends if it is sent more than it allows."""
+        ages = {offer: age for held in self._held.values() for age, offer in enumerate(held.offers)}
+        return sorted(ages, key=ages.__getitem__)[: 2 * MAX_MODELS]
 
     def pool(self, fingerprint: str) -> Pool | None:
         """The budget of the model that serves under a fingerprint, if it has one."""
-        return next((x.pool for x in self._held.values() if fingerprint in x.model.by_fingerprint()), None)
+        return next((x.pools.get(fingerprint) for x in self._held.values() if fingerprint in x.models), None)
 
     async def follow(self, listed: Callable[[], Sequence[str]], in_use: Set[str] | None, now: float) -> None:
         """Drop the unlisted models that no roster needs, and load one that is newly listed.
@@ -81,11 +80,11 @@ class Holdings:
             self._complaint = str(error)
             return
         for folder, held in list(self._held.items()):
-            if folder in folders or in_use is None or in_use & held.model.by_fingerprint().keys():
+            if folder in folders or in_use is None or in_use & held.models.keys():
                 self._needed_at[folder] = now
             elif now - self._needed_at.setdefault(folder, now) >= _UNUSED_S:
                 del self._held[folder], self._needed_at[folder]
-                _log.info("model dropped", model=held.model.fingerprint, folder=folder)
+                _log.info("model dropped", model=held.offers[0].model, folder=folder)
         self._failed_at = {folder: at for folder, at in self._failed_at.items() if folder in folders}
         for folder in folders:
             due = now - self._failed_at.get(folder, -math.inf) >= _RETRY_S
@@ -100,12 +99,19 @@ class Holdings:
             self._failed_at[folder] = now
             _log.error("a model cannot be loaded", folder=folder, reason=str(error))
         else:
-            _log.info("model loaded", model=held.model.fingerprint, folder=folder)
+            _log.info("model loaded", model=held.offers[0].model, folder=folder)
 
     def _open(self, folder: str) -> _Held:
         return guarded(lambda: self._hold(load_model(Path(folder))))
 
     def _hold(self, model: Model) -> _Held:
-        offers = offers_of(model, self._coordinators)
-        pool = None if model.open_tokens is None else Pool(model, model.open_tokens)
-        return _Held(Pooled(model, pool) if pool else model, offers, pool)
+        """Fingerprints whose states have another size have caches of their own, as a second model would."""
+        held, pools = (
+            _Held(offers_of(model, self._coordinators), model.by_fingerprint(), {}),
+            dict[int, Pool](),
+        )
+        for name, each in model.by_fingerprint().items():
+            if each.open_tokens is not None:
+                held.pools[name] = pool = pools.setdefault(each.state_bytes, Pool(each, each.open_tokens))
+                held.models[name] = Pooled(each, pool)
+        return held

@@ -13,7 +13,7 @@ from enbanc.models.base import Model, Saved, States, Stretches
 
 
 class Pool:
-    """One loaded model's budget, under all its fingerprints and bans. Only the model's thread changes it."""
+    """The budget of one set of caches, under all its names and bans. Only the model's thread changes it."""
 
     def __init__(self, model: Model, tokens: int) -> None:
         self.tokens = tokens
@@ -60,7 +60,6 @@ class Pooled(Model):
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
         self.read_tokens, self.state_bytes = model.read_tokens, model.state_bytes
         self.open_tokens = pool.tokens
-        self.formers = [Pooled(former, pool) for former in model.formers]
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         self._pool.hold({handle: len(prefix)})

@@ -5,6 +5,7 @@ One absent firm stops everyone, so a model joins a roster only while a server is
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -146,8 +147,12 @@ async def _plan(gateway: Gateway, new: NewRoster) -> tuple[Roster, int]:
     return roster, adoptions
 
 
-async def _offers(gateway: Gateway) -> _Offers:
-    """A model with two fingerprints goes by those that a roster has had, or else by its present one."""
+async def _offers(gateway: Gateway, seats: Sequence[Seat] = ()) -> _Offers:
+    """A model with two fingerprints goes by those that a roster has had, or else by its present one.
+
+    If the present one scores in another way, as with 16-bit state, one of `seats` can ask for it by name.
+    """
+    named = {(seat.firm, seat.model) for seat in seats}
     seated = {
         (seat.firm, seat.model) for each in await gateway.store.rosters.all() for seat in each.roster.members
     }
@@ -160,12 +165,14 @@ async def _offers(gateway: Gateway) -> _Offers:
             if (firm, former.model) not in seated:
                 del models[former.model]
             elif (firm, former.successor) not in seated:
-                models.pop(former.successor, None)
+                same = models.get(former.successor, former).probe == former.probe
+                if same or (firm, former.successor) not in named:
+                    models.pop(former.successor, None)
     return dict(offers)
 
 
 async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> Roster:
-    seats, offers = new.members, await _offers(gateway)
+    seats, offers = new.members, await _offers(gateway, new.members)
     # A firm that is away keeps its seat, or two absent firms could not be removed one after the other.
     sitting = (
         {

@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F32, I32, I64, Records
-from enbanc.models.hf.attention import PAGE, ROW, exchange_states, head_floats
+from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.models.base import States
+from enbanc.models.hf.attention import PAGE, ROW, exchange_states, head_elements
 from enbanc.models.hf.graph import Layer
 from enbanc.models.hf.native import aligned
 
@@ -19,18 +20,27 @@ class Shape(NamedTuple):
     """What a network keeps of each token."""
 
     layers: I64
-    page_floats: int
-    state_floats: int
+    page_elements: int
+    state_elements: int
     """Of one token, without a page's padding."""
+    width: int
+    """The bytes of an element."""
 
     @staticmethod
-    def of(layers: Sequence[Layer]) -> "Shape":
+    def of(layers: Sequence[Layer], width: int) -> "Shape":
         states = sum(layer.shared_heads * (layer.key_size + layer.value_size) for layer in layers)
-        return Shape(np.array(layers, np.int64), page_floats(layers), states)
+        return Shape(np.array(layers, np.int64), page_elements(layers), states, width)
+
+    @property
+    def dtype(self) -> np.dtype[np.floating]:
+        return np.dtype(f"f{self.width}")
+
+    def empty(self, tokens: int) -> States:
+        return np.empty((tokens, self.state_elements), self.dtype)
 
 
-def page_floats(layers: Sequence[Layer]) -> int:
-    return sum(layer.shared_heads * head_floats(layer.key_size, layer.value_size) for layer in layers)
+def page_elements(layers: Sequence[Layer]) -> int:
+    return sum(layer.shared_heads * head_elements(layer.key_size, layer.value_size) for layer in layers)
 
 
 class _Draft(NamedTuple):
@@ -40,16 +50,16 @@ class _Draft(NamedTuple):
 
 
 class Cache:
-    def __init__(self, shape: Shape) -> None:
+    def __init__(self, shape: Shape, long: bool) -> None:
         self.computed = 0
         """The leading slots whose keys and values are known."""
         self.given = 0
         """Up to here, some of those were computed elsewhere, and no pass has tested them yet."""
-        self._shape = shape
+        self._shape, self._long = shape, long
         self._trunk = np.zeros(0, np.int32)
         self._drafts: list[_Draft] = []
         self._children: dict[tuple[int, int], int] = {}
-        self._pages: list[F32] = []
+        self._pages: list[States] = []
         # Kernels find these two by their addresses.
         self._table = self._parents = np.zeros(0, np.int64)
 
@@ -101,22 +111,27 @@ class Cache:
         rows["token"], rows["position"] = self._trunk[np.minimum(slots, first - 1)], slots
         drafts = slots[drafted] - first
         rows["token"][drafted], rows["position"][drafted] = tokens[drafts], positions[drafts]
-        rows["slot"], rows["trunk"] = slots, first
+        rows["slot"], rows["trunk"], rows["width"], rows["long"] = slots, first, self._shape.width, self._long
         rows["pages"], rows["parents"] = self._table.ctypes.data, self._parents.ctypes.data
         return rows
 
-    def states(self, slots: I64, into: F32 | None = None) -> F32:
+    def states(self, slots: I64, into: States | None = None) -> States:
         """A copy of the keys and values of computed slots, a row for each. `into` is contiguous."""
-        states = np.empty((len(slots), self._shape.state_floats), np.float32) if into is None else into
-        exchange_states(self._table.ctypes.data, slots, self._shape.layers, states.ctypes.data, False)
+        self._exchange(slots, states := self._shape.empty(len(slots)) if into is None else into, False)
         return states
 
-    def write(self, slots: I64, states: F32) -> None:
-        if states.shape != (len(slots), self._shape.state_floats) or slots.max(initial=-1) >= len(self):
+    def write(self, slots: I64, states: States) -> None:
+        fitting = (len(slots), self._shape.state_elements), self._shape.dtype
+        if (states.shape, states.dtype) != fitting or slots.max(initial=-1) >= len(self):
             raise ValueError("these are not the states of those tokens in this model")
         self._make_room()
-        states = np.ascontiguousarray(states, np.float32)
-        exchange_states(self._table.ctypes.data, slots, self._shape.layers, states.ctypes.data, True)
+        self._exchange(slots, np.ascontiguousarray(states), True)
+
+    def _exchange(self, slots: I64, states: States, inwards: bool) -> None:
+        shape = self._shape
+        exchange_states(
+            self._table.ctypes.data, shape.width, slots, shape.layers, states.ctypes.data, inwards
+        )
 
     def _shared(self, tokens: I32) -> int:
         size = min(len(self._trunk), len(tokens))
@@ -132,5 +147,5 @@ class Cache:
 
     def _make_room(self) -> None:
         if (lacking := -(-len(self) // PAGE) - len(self._pages)) > 0:
-            self._pages += [aligned(self._shape.page_floats) for _ in range(lacking)]
+            self._pages += [aligned(self._shape.page_elements, self._shape.dtype) for _ in range(lacking)]
             self._table = np.array([page.ctypes.data for page in self._pages], np.int64)

@@ -1,4 +1,4 @@
-"""The exponential function in float64, from IEEE + - * / alone, and the two loops that spend most time in it.
+"""The exponential function in float64, from IEEE + - * / alone, and the loops that spend most time in it.
 
 Its series is one long chain of dependent operations. Numba would run one vector of them at a time, and wait
 for each. These loops are written in LLVM's own code, so as to run several vectors side by side.
@@ -13,7 +13,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-_LN_2 = 0.6931471805599453
+LN_2 = 0.6931471805599453
 _SERIES = tuple(1 / math.factorial(power) for power in range(8, -1, -1))
 _LANES = 64
 
@@ -32,13 +32,13 @@ def _exp(builder: Any, x: Any) -> Any:
     floor = cgutils.get_or_insert_function(
         builder.module, ir.FunctionType(x.type, [x.type]), f"llvm.floor.v{_lanes(x)}f64"
     )
-    octaves = builder.call(floor, [builder.fadd(builder.fmul(x, _constant(x, 1 / _LN_2)), _constant(x, 0.5))])
+    octaves = builder.call(floor, [builder.fadd(builder.fmul(x, _constant(x, 1 / LN_2)), _constant(x, 0.5))])
     # Adding 2^52 leaves the biased exponent in the low bits.
     bits = builder.bitcast(
         builder.fadd(octaves, _constant(x, 2.0**52 + 1023)), ir.VectorType(ir.IntType(64), _lanes(x))
     )
     scale = builder.bitcast(builder.shl(bits, _constant(bits, 52)), x.type)
-    rest, total = builder.fsub(x, builder.fmul(octaves, _constant(x, _LN_2))), _constant(x, _SERIES[0])
+    rest, total = builder.fsub(x, builder.fmul(octaves, _constant(x, LN_2))), _constant(x, _SERIES[0])
     for coefficient in _SERIES[1:]:
         total = builder.fadd(builder.fmul(total, rest), _constant(x, coefficient))
     return builder.fmul(total, scale)
@@ -89,5 +89,10 @@ def _sigmoid(builder: Any, x: Any) -> Any:
     return builder.fdiv(one, builder.fadd(one, _exp(builder, builder.fneg(x))))
 
 
+def _tanh(builder: Any, x: Any) -> Any:
+    one, two = _constant(x, 1.0), _constant(x, 2.0)
+    return builder.fsub(one, builder.fdiv(two, builder.fadd(one, _exp(builder, builder.fmul(two, x)))))
+
+
 exp = intrinsic(lambda context, x: (types.float64(types.float64), _scalar))
-weights, sigmoids = _loop(_weight), _loop(_sigmoid)
+weights, sigmoids, tanhs = _loop(_weight), _loop(_sigmoid), _loop(_tanh)

@@ -14,13 +14,23 @@ from enbanc.models.hf.matmul import Panels
 ROUND = 7
 COPY, FILL, ADD, SUBTRACT, MULTIPLY, DIVIDE, MAXIMUM, MINIMUM, MEAN, LOOK_UP, STORE, OUTPUT = range(8, 20)
 LINEAR, ATTEND = 20, 21
-"""These two are shared out in other ways than by token, and so have stages of their own."""
+SUM, SOFTMAX, TOP, GATHER, LESS, EQUAL, KEEP, IS_LONG = range(22, 30)
+"""Truth is 1 or 0. KEEP gives its first input where its second is true. For IS_LONG, see rotary.py."""
+EXPERTS_UP, EXPERTS_DOWN = 30, 31
+"""Products with the matrices that the second input names: all with one vector, or each with its own."""
+LOGARITHM = 32
+PRODUCTS = LINEAR, ATTEND, EXPERTS_UP, EXPERTS_DOWN
+"""These are shared out in other ways than by token, and so have stages of their own."""
 TOKEN, POSITION = range(2)
 """The values that a pass fills in."""
 
 
 class Unsupported(Exception):
-    """The network uses something whose bits we cannot vouch for."""
+    """The network uses something whose bits we cannot vouch for. The message names it in a firm's words."""
+
+
+class UnknownOperation(Unsupported):
+    """The message is in PyTorch's words."""
 
 
 class Place(NamedTuple):
@@ -37,7 +47,9 @@ class Layer(NamedTuple):
     key_size: int
     value_size: int
     offset: int
-    """In floats."""
+    """In elements."""
+    window: int
+    """How many tokens it sees, its own included. At 0 it sees all."""
 
 
 class Step(NamedTuple):
@@ -47,7 +59,8 @@ class Step(NamedTuple):
     out: Place
     inputs: tuple[Place, ...]
     weights: Panels | None = None
-    layer: int = 0
+    number: int = 0
+    """The layer of a STORE or an ATTEND. How many are chosen by a TOP, a GATHER or a product with experts."""
 
 
 @dataclass
@@ -64,8 +77,17 @@ class Graph:
         self.sizes.append(size)
         return len(self.sizes) - 1
 
+    def is_plain(self) -> bool:
+        """Whether it has only what enbanc 0.3 had, so that a roster may know it by that release's name."""
+        return not any(
+            step.operation > ATTEND
+            or (step.operation == ATTEND and step.size)
+            or (step.weights and step.weights.integer)
+            for step in self.steps
+        )
+
     def digest(self) -> bytes:
-        """Of all that a pass computes: every step, with its constants and weights."""
+        """Of every step, with its constants and weights. Rosters hold this form, which lacks the windows."""
         matrices = {id(step.weights): step.weights for step in self.steps if step.weights}
         weights = {
             key: (hashlib.sha256(each.lines.data).digest(), each.lines.shape, each.bits == 16, each.columns)
@@ -73,5 +95,5 @@ class Graph:
         }
         steps = [(*step._replace(weights=None), weights.get(id(step.weights))) for step in self.steps]
         constants = [(value, content.tobytes()) for value, content in self.constants.items()]
-        whole = self.sizes, self.layers, constants, steps
+        whole = self.sizes, [layer[:5] for layer in self.layers], constants, steps
         return hashlib.sha256(msgspec.msgpack.encode(whole, enc_hook=np.generic.item)).digest()

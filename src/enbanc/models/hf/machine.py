@@ -12,7 +12,8 @@ import numpy as np
 from enbanc.decoding.arrays import F32, I64, Records
 from enbanc.jit import lean_kernel
 from enbanc.models.hf.attention import QUERIES, attend
-from enbanc.models.hf.graph import LINEAR, Graph
+from enbanc.models.hf.experts import STRIP, multiply_experts, scratch_floats
+from enbanc.models.hf.graph import ATTEND, EXPERTS_UP, LINEAR, Graph
 from enbanc.models.hf.matmul import PANEL, project
 from enbanc.models.hf.native import (
     CACHE_LINE,
@@ -49,7 +50,9 @@ class _Selection(NamedTuple):
 def _tasks_of(instruction: np.void, layers: I64, chosen: _Selection) -> int:
     if instruction["operation"] == LINEAR:
         return int(-(-instruction["columns"] // PANEL) * -(-len(chosen.rows) // _TASK_ROWS))
-    return int(layers[instruction["layer"], 1] * (len(chosen.blocks) - 1))
+    if instruction["operation"] == ATTEND:
+        return int(layers[instruction["number"], 1] * (len(chosen.blocks) - 1))
+    return int(-(-instruction["columns"] // (PANEL * STRIP))) if len(chosen.rows) else 0
 
 
 @lean_kernel
@@ -71,7 +74,8 @@ def _attend(
 ) -> None:
     head, block = divmod(task, len(chosen.blocks) - 1)
     own = chosen.rows[chosen.blocks[block] : chosen.blocks[block + 1]]
-    attend(rows, own, layers[instruction["layer"]], head, instruction["first"], instruction["out"], scratch)
+    layer, extras = layers[instruction["number"]], instruction["second"][0] if instruction["size"] else 0
+    attend(rows, own, layer, head, instruction["first"], instruction["out"], extras, scratch)
 
 
 @lean_kernel
@@ -114,13 +118,16 @@ def _work(
                 finished += 1
                 if stage % 2 == 0:
                     index, result = chosen.rows[task], out.ctypes.data + task * out.shape[1] * FLOAT
-                    run_token(instructions, program.layers, rows[index], index, thread, result)
+                    run_token(instructions, program.layers, rows[index], index, thread, result, scratch)
                     continue
                 while task >= first + _tasks_of(instructions[at], program.layers, chosen):
                     first += _tasks_of(instructions[at], program.layers, chosen)
                     at += 1
-                if instructions[at]["operation"] != LINEAR:
+                if instructions[at]["operation"] == ATTEND:
                     _attend(instructions[at], task - first, program.layers, rows, chosen, scratch)
+                    continue
+                if instructions[at]["operation"] != LINEAR:
+                    multiply_experts(instructions[at], task - first, chosen.rows, scratch)
                     continue
                 if threads > 1 and fetched != instructions[at]["first"][0]:
                     fetched = instructions[at]["first"][0]
@@ -154,7 +161,11 @@ class Machine:
         self._size = size
         self._group = max(layer.heads // layer.shared_heads for layer in graph.layers)
         self._value_size = max(layer.value_size for layer in graph.layers)
-        self._scratch = [aligned(0)] * threads
+        instructions = self._program.instructions
+        mixtures = instructions[instructions["operation"] == EXPERTS_UP]
+        needs = [scratch_floats(each["matrices"], ROWS * each["number"]) for each in mixtures]
+        needs += [layer.shared_heads * (layer.key_size + layer.value_size) for layer in graph.layers]
+        self._scratch = [aligned(max(needs)) for _ in range(threads)]
         self.helpers = ThreadPoolExecutor(max(threads - 1, 1), "model")
         """All threads but the caller's. They are free between passes."""
 

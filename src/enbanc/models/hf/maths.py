@@ -9,15 +9,16 @@ import numpy as np
 
 from enbanc.decoding.arrays import F32
 from enbanc.jit import lean_kernel
-from enbanc.models.hf.exponential import exp, sigmoids, weights
+from enbanc.models.hf.exponential import LN_2, exp, sigmoids, tanhs, weights
 from enbanc.models.hf.native import words
 
 _TAU = 6.283185307179586
 _SINE_SERIES = tuple((-1) ** term / math.factorial(2 * term + 1) for term in range(10, -1, -1))
+_ATANH_SERIES = tuple(1 / power for power in range(19, 0, -2))
 _ERFC_FIT = (1.061405429, -1.453152027, 1.421413741, -0.284496736, 0.254829592)  # Abramowitz, Stegun 7.1.26
 _WHOLE = 2.0**40
 
-SIGMOID, TANH, SINE, COSINE, NORMAL, INVERSE_ROOT = range(6)
+SIGMOID, TANH, SINE, COSINE, NORMAL, INVERSE_ROOT, FLOOR = range(7)
 """The functions that `apply` knows. NORMAL is the standard normal's cumulative distribution."""
 
 
@@ -47,8 +48,10 @@ def apply(function: int, values: F32, out: F32) -> None:
     if function == SIGMOID:
         sigmoids(values.ctypes.data, out.ctypes.data, len(values), 0.0)
     elif function == TANH:
+        tanhs(values.ctypes.data, out.ctypes.data, len(values), 0.0)
+    elif function == FLOOR:
         for at in range(len(values)):
-            out[at] = 1 - 2 / (1 + exp(2 * np.float64(values[at])))
+            out[at] = np.floor(values[at])
     elif function == INVERSE_ROOT:
         for at in range(len(values)):
             out[at] = np.float32(1) / np.sqrt(values[at])
@@ -61,11 +64,23 @@ def apply(function: int, values: F32, out: F32) -> None:
 
 
 @lean_kernel
-def mean(values: F32) -> float:
+def logarithms(values: F32, out: F32) -> None:
+    """NaN unless the value is positive and finite."""
+    for at in range(len(values)):
+        bits = np.float64(values[at]).view(np.int64)
+        octaves = (bits + (1 << 51) >> 52) - 1023
+        rest = np.int64(bits - (octaves << 52)).view(np.float64)  # from 0.75 to 1.5
+        ratio = (rest - 1) / (rest + 1)
+        found = octaves * LN_2 + 2 * ratio * _polynomial(_ATANH_SERIES, ratio * ratio)
+        out[at] = found if 0 < values[at] < np.inf else np.nan
+
+
+@lean_kernel
+def sum_of(values: F32) -> float:
     total = 0.0
     for value in values:
         total += value
-    return total / len(values)
+    return total
 
 
 @lean_kernel

@@ -11,12 +11,15 @@ from numba.core import cgutils
 from numpy.typing import NDArray
 
 from enbanc.jit import lean_kernel
+from enbanc.models.hf.half import HALF, load_widened
 from enbanc.models.hf.integer import BLOCK, block_bytes, integer_column, multiply_integers
 from enbanc.models.hf.native import CACHE_LINE, FLOAT, words
 from enbanc.models.hf.vectors import FEATURES, FLOATS, LANES, WORDS, Code, emitted
 
 PANEL = 32
 """The columns multiplied at once. A panel is stored line by line: PANEL values for each inner index."""
+FLOAT32, BFLOAT16, FLOAT16 = range(3)
+"""What a panel of floats holds. Only bfloat16 values are paired, as `Panels` describes."""
 _AHEAD = 4096  # bytes of weights that are prefetched
 # A tile keeps PANEL sums for each of its rows in registers, and only AVX-512 has room for many.
 _TALL, _MIDDLING, _SHORT = (12, 8, 4) if "+avx512f" in FEATURES else (3, 3, 2)
@@ -36,10 +39,10 @@ class Panels(NamedTuple):
         return self.bits < 16
 
 
-def _tile(height: int, narrow: bool) -> Any:
+def _tile(height: int, kind: int) -> Any:
     def body(code: Code, arguments: Sequence[Any]) -> None:
         lefts, left_offset, outs, out_offset, count, panel, ahead, depth, resume = arguments
-        builder, long, parts = code.builder, count.type, 1 if narrow else 2
+        builder, long, parts = code.builder, count.type, 2 if kind == FLOAT32 else 1
         sources = [builder.add(code.row(lefts, row, count), left_offset) for row in range(height)]
         sums = [[cgutils.alloca_once_value(builder, FLOATS(None)) for _ in range(2)] for _ in sources]
         places = [(row, half) for row in range(height) for half in range(2)]
@@ -54,8 +57,10 @@ def _tile(height: int, narrow: bool) -> Any:
             line = builder.add(panel, builder.mul(loop.index, long(CACHE_LINE * parts)))
             for part in range(parts):
                 code.prefetch(builder.add(line, ahead), part * CACHE_LINE)
-            if narrow:
+            if kind == BFLOAT16:
                 columns = code.widened(code.load(WORDS, line))
+            elif kind == FLOAT16:
+                columns = [load_widened(code, line, half * LANES * HALF) for half in range(2)]
             else:
                 columns = [code.load(FLOATS, line, half * CACHE_LINE) for half in range(2)]
             for source, totals in zip(sources, sums, strict=True):
@@ -69,10 +74,10 @@ def _tile(height: int, narrow: bool) -> Any:
     return emitted(body)
 
 
-_tall, _middling, _short, _single = (_tile(height, False) for height in (_TALL, _MIDDLING, _SHORT, 1))
-_tall_16, _middling_16, _short_16, _single_16 = (
-    _tile(height, True) for height in (_TALL, _MIDDLING, _SHORT, 1)
-)
+_HEIGHTS = _TALL, _MIDDLING, _SHORT, 1
+_tall, _middling, _short, _single = (_tile(height, FLOAT32) for height in _HEIGHTS)
+_tall_bf16, _middling_bf16, _short_bf16, _single_bf16 = (_tile(height, BFLOAT16) for height in _HEIGHTS)
+_tall_f16, _middling_f16, _short_f16, _single_f16 = (_tile(height, FLOAT16) for height in _HEIGHTS)
 
 
 @lean_kernel
@@ -85,7 +90,7 @@ def multiply(
     panel: int,
     ahead: int,
     depth: int,
-    narrow: bool,
+    kind: int,
     resume: bool,
 ) -> None:
     """Multiply rows by the first `depth` lines of the panel at the address `panel`.
@@ -94,19 +99,19 @@ def multiply(
     The memory `ahead` bytes beyond each line is prefetched.
     With `resume`, the sums go on from what is in the output.
     """
-    row = 0
+    row, wide, paired = 0, kind == FLOAT32, kind == BFLOAT16
     while row < rows:
         left = rows - row
         count = min(left, _MIDDLING if _TALL < left <= 2 * _MIDDLING else _TALL)
         tile = (lefts + 8 * row, left_offset, outs + 8 * row, out_offset, count, panel, ahead, depth, resume)
         if count > _MIDDLING:
-            _tall_16(tile) if narrow else _tall(tile)
+            _tall(tile) if wide else _tall_bf16(tile) if paired else _tall_f16(tile)
         elif count > _SHORT:
-            _middling_16(tile) if narrow else _middling(tile)
+            _middling(tile) if wide else _middling_bf16(tile) if paired else _middling_f16(tile)
         elif count > 1:
-            _short_16(tile) if narrow else _short(tile)
+            _short(tile) if wide else _short_bf16(tile) if paired else _short_f16(tile)
         else:
-            _single_16(tile) if narrow else _single(tile)
+            _single(tile) if wide else _single_bf16(tile) if paired else _single_f16(tile)
         row += count
 
 
@@ -124,7 +129,8 @@ def project(
     if bits < 16:
         multiply_integers(lefts, outs, out_offset, rows, lines, _AHEAD, depth, bits)
     else:
-        multiply(lefts, 0, outs, out_offset, rows, lines, _AHEAD, depth, bits == 16, False)
+        kind = BFLOAT16 if bits == 16 else FLOAT32
+        multiply(lefts, 0, outs, out_offset, rows, lines, _AHEAD, depth, kind, False)
 
 
 @lean_kernel

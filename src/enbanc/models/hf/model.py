@@ -5,6 +5,7 @@ import gc
 import hashlib
 import itertools
 import os
+import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -13,18 +14,24 @@ import numpy as np
 import structlog
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
-from enbanc.models.base import Model, States, Stretches
+from enbanc.domain.roster import Vocabulary
+from enbanc.models.base import STRETCH, Model, States, Stretches
 from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
+from enbanc.models.hf.half import HALF
 from enbanc.models.hf.lists import Lister
 from enbanc.models.hf.machine import ROWS, Machine
 from enbanc.models.hf.native import FLOAT
-from enbanc.models.hf.network import load_network
+from enbanc.models.hf.network import Network, load_network
 
-ARITHMETIC = 1
+ARITHMETIC = 2
 """Part of the fingerprint. It goes up whenever the same weights would give other probabilities."""
+_FLOAT32_ARITHMETIC = 1
+"""That of enbanc 0.3 and before, which kept keys and values in float32."""
 
+_Key = tuple[int, bool]
+"""A handle, and whether this is its cache for texts that take LongRoPE's long factors."""
 _Asked = tuple[Cache, list[int]]
 """A cache, and the slots whose probabilities are wanted."""
 
@@ -41,7 +48,7 @@ class TransformersModel(Model):
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self.vocabulary = load_tokenizer(folder).vocabulary
-        budget = _setting("ENBANC_KV_CACHE_MIB", 4096) << 20
+        self._budget = _setting("ENBANC_KV_CACHE_MIB", 4096) << 20
         threads = max(_setting("ENBANC_THREADS", min(4, _cores())), 1)
         native_tables = (folder / CARD).exists() and read_json(folder / CARD, _Card).native_tables
         network = load_network(folder, self.vocabulary.size, native_tables=native_tables)
@@ -49,17 +56,21 @@ class TransformersModel(Model):
         self.context = network.context
         self._machine = Machine(network.graph, self.vocabulary.size, threads)
         self._lister = Lister(self.vocabulary.size, threads, self._machine.helpers)
-        self._shape = shape = Shape.of(network.graph.layers)
-        self._caches: dict[int, Cache] = {}  # the least recently used first
-        self.state_bytes = shape.state_floats * FLOAT
-        self.open_tokens = budget // (shape.page_floats * FLOAT) * PAGE
-        self._most_tokens = 2 * self.open_tokens
+        self._layers, self._short = network.graph.layers, network.short_context or sys.maxsize
+        self._keep_states_in(HALF)
         # Conventions are the roster's and change no probability. Rosters know models by this form.
-        vocabulary = format_1_tokenizer(folder).vocabulary
-        identity = (ARITHMETIC, vocabulary, self.context, network.digest, self._profile())
-        self.fingerprint = _fingerprint((*identity, network.graph.digest()))
-        earlier = [identity, (*identity, network.reversed_graph)] if network.reversed_graph else [identity]
-        self.formers = [self._named(name) for name in map(_fingerprint, earlier) if name != self.fingerprint]
+        vocabulary, steps = format_1_tokenizer(folder).vocabulary, network.graph.digest()
+        identity = (ARITHMETIC, vocabulary, self.context, network.digest, self._profile(), steps)
+        windows = [layer.window for layer in self._layers]
+        self.fingerprint = _fingerprint((*identity, windows, network.short_context))
+        if network.graph.is_plain():
+            self.formers = self._as_released(network, vocabulary, steps)
+
+    def widened(self) -> "TransformersModel":
+        """The same network with caches of its own, in float32. Its scores are not this fingerprint's."""
+        wide = copy.copy(self)
+        wide._keep_states_in(FLOAT)
+        return wide
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         return self._answer([(self._rooted(handle, prefix), [len(prefix) - 1])])[0]
@@ -68,46 +79,49 @@ class TransformersModel(Model):
         self._answer([(self._rooted(handle, prefix), [])])
 
     def forget(self, handle: int) -> None:
-        self._caches.pop(handle, None)
+        for long in (False, True):
+            self._caches.pop((handle, long), None)
 
     def save(self, handle: int, prefix: I32, start: int) -> States:
-        return self._holding(handle, prefix).states(np.arange(start, len(prefix)))
+        return self.export(Stretches(prefix, np.array([(handle, 0, start, len(prefix))], STRETCH)))
 
     def export(self, stretches: Stretches) -> States:
         """With one copy, where the base class makes two."""
-        states, row = np.empty((stretches.size, self._shape.state_floats), np.float32), 0
-        for handle, prefix, start in stretches.each():
-            row += len(slots := np.arange(start, len(prefix)))
-            self._holding(handle, prefix).states(slots, states[row - len(slots) : row])
+        states, row = self._shape.empty(stretches.size), 0
+        for handle, prefix, first in stretches.each():
+            for start, end in self._by_factors(first, len(prefix)):
+                row += len(slots := np.arange(start, end))
+                self._holding(handle, prefix[:end]).states(slots, states[row - len(slots) : row])
         return states
 
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
         self.forget(handle)
-        cache = self._rooted(handle, prefix)
-        for part in states:
-            cache.write(cache.computed + np.arange(len(part)), part)
-            cache.computed += len(part)
-        cache.given = cache.computed
+        for part, end in zip(states, itertools.accumulate(map(len, states)), strict=True):
+            self.extend(handle, prefix[:end], end - len(part), part)
 
     def extend(self, handle: int, prefix: I32, start: int, states: States) -> None:
-        cache = self._rooted(handle, prefix)
-        if start <= cache.computed < len(prefix):  # With a gap, the text is read when it is needed.
-            cache.write(np.arange(cache.computed, len(prefix)), states[cache.computed - start :])
-            cache.computed = cache.given = len(prefix)
+        for first, end in self._by_factors(start, len(prefix)):
+            if first == self._short:
+                self._holding(handle, prefix[:first], ahead=1)
+            cache = self._rooted(handle, prefix[:end])
+            if first <= cache.computed < end:  # With a gap, the text is read when it is needed.
+                cache.write(np.arange(cache.computed, end), states[cache.computed - start : end - start])
+                cache.computed = cache.given = end
 
     def rows(self, batch: Batch) -> Iterator[F32]:
         """Sessions share a forward pass while they fit in it."""
-        group: dict[int, _Asked] = {}
+        group: dict[_Key, _Asked] = {}
         tokens, fields = 0, ["handle", "trunk", "trunk_size", "branch", "branch_size"]
-        for (handle, start, size), asks in itertools.groupby(
-            batch.asks[fields].tolist(), lambda ask: ask[:3]
+        for (handle, start, size, long), run in itertools.groupby(
+            batch.asks[fields].tolist(), lambda ask: (*ask[:3], ask[2] + ask[4] > self._short)
         ):
-            if handle in group or tokens >= ROWS:
+            if (handle, long) in group or tokens >= ROWS:
                 yield from self._answer(list(group.values()))
                 group, tokens = {}, 0
-            cache = self._rooted(handle, batch.tokens[start : start + size])
+            asks = list(run)
+            cache = self._rooted(handle, batch.tokens[start : start + size], ahead=asks[0][4])
             slots = [cache.slot(batch.tokens[branch : branch + size].tolist()) for *_, branch, size in asks]
-            group[handle] = cache, slots
+            group[handle, long] = cache, slots
             tokens += max(len(slots), len(cache) - cache.computed)
         yield from self._answer(list(group.values()))
 
@@ -119,27 +133,53 @@ class TransformersModel(Model):
             parts += self._lister.draw(list(itertools.islice(rows, len(part.asks))), part, banned)
         return joined(parts)
 
-    def _named(self, fingerprint: str) -> Model:
-        twin = copy.copy(self)
-        twin.fingerprint = fingerprint
-        return twin
+    def _keep_states_in(self, width: int) -> None:
+        self._shape = shape = Shape.of(self._layers, width)
+        self._caches: dict[_Key, Cache] = {}  # the least recently used first
+        self.state_bytes = shape.state_elements * width
+        self.open_tokens = self._room = self._budget // (shape.page_elements * width) * PAGE
 
-    def _holding(self, handle: int, prefix: I32) -> Cache:
-        if handle not in self._caches or self._caches[handle].known(prefix) < len(prefix):
-            self.read(handle, prefix)
-        return self._caches[handle]
+    def _as_released(self, network: Network, vocabulary: Vocabulary, steps: bytes) -> list[Model]:
+        """This model as 0.3 and as 0.2 computed and named it."""
+        wide, formers = self.widened(), list[Model]()
+        wide.context = network.cut_context
+        identity = (_FLOAT32_ARITHMETIC, vocabulary, wide.context, network.digest, wide._profile())
+        graphs = dict.fromkeys(filter(None, (steps, network.reversed_graph)))
+        for known in [*((*identity, graph) for graph in graphs), identity]:
+            formers.append(copy.copy(wide))
+            formers[-1].fingerprint = _fingerprint(known)
+        return formers
 
-    def _rooted(self, handle: int, trunk: I32) -> Cache:
-        cache = self._caches.pop(handle) if handle in self._caches else Cache(self._shape)
-        self._caches[handle] = cache
+    def _holding(self, handle: int, prefix: I32, ahead: int = 0) -> Cache:
+        cache = self._caches.get((handle, len(prefix) + ahead > self._short))
+        if cache is None or cache.known(prefix) < len(prefix):
+            self._answer([(cache := self._rooted(handle, prefix, ahead), [])])
+        return cache
+
+    def _rooted(self, handle: int, trunk: I32, ahead: int = 0) -> Cache:
+        """The cache for texts that go on `ahead` tokens beyond `trunk`."""
+        key = handle, len(trunk) + ahead > self._short
+        cache = self._caches.pop(key) if key in self._caches else Cache(self._shape, long=key[1])
+        self._caches[key] = cache
         cache.reroot(trunk)
         return cache
 
+    def _by_factors(self, start: int, end: int) -> Iterator[tuple[int, int]]:
+        """Cuts a stretch where LongRoPE's factors change.
+
+        A token's state is the one that it has as the last of a text, so that it fits every text that begins
+        alike. What the early tokens become in a long text is never handed over, but read where needed.
+        """
+        return itertools.pairwise(sorted({start, min(max(start, self._short), end), end}))
+
     def _evict(self, spare: int) -> None:
-        """Workers keep within `open_tokens`, and so never reach this limit. A drafter has no other."""
-        excess = sum(map(len, self._caches.values())) - self._most_tokens
-        while excess > 0 and len(self._caches) > spare:
-            excess -= len(self._caches.pop(next(iter(self._caches))))
+        """Workers keep within `open_tokens`, counting a long text once. A drafter has no limit but this."""
+        if (held := sum(map(len, self._caches.values()))) <= self._room:
+            return
+        for handle, long in list(self._caches)[: len(self._caches) - spare]:
+            outgrown = not long and (handle, True) in self._caches
+            if held > (self._room if outgrown else 2 * self._room):
+                held -= len(self._caches.pop((handle, long)))
 
     def _answer(self, sessions: Sequence[_Asked]) -> list[F32]:
         """States that were given are tested at their first use, and their text is read if they fail.

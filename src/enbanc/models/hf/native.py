@@ -60,7 +60,7 @@ def _prefetch(context: Any, builder: Any, signature: Any, arguments: Sequence[An
     emit_prefetch(builder, arguments[0])
 
 
-floats, words, integers = map(_array_at, (types.float32, types.uint32, types.int64))
+floats, halves, words, integers = map(_array_at, (types.float32, types.uint16, types.uint32, types.int64))
 """`floats(address, size)` is the array at that address. It does not keep the memory alive."""
 count_of = intrinsic(lambda context, address: (types.int64(types.int64), _load))
 """Read the counter at an address. Whatever a thread wrote before it counted is then visible."""

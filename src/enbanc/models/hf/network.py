@@ -1,28 +1,31 @@
 """Traces the network of a Transformers folder. Nothing of PyTorch's is kept afterwards."""
 
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-import transformers
 
 from enbanc.models.adapters import base_of
 from enbanc.models.card import ModelError
-from enbanc.models.hf.graph import OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
+from enbanc.models.hf.graph import IS_LONG, OUTPUT, POSITION, TOKEN, Graph, Place, Step, Unsupported
+from enbanc.models.hf.hooks import ATTENTION, hooked
 from enbanc.models.hf.loading import pretrained
 from enbanc.models.hf.matrices import Matrices, digest_of
-from enbanc.models.hf.operations import Recorder, attention
+from enbanc.models.hf.operations import Recorder
 from enbanc.models.hf.ordering import ordered_sets
+from enbanc.models.hf.refusals import cause
+from enbanc.models.hf.rotary import RoundedPowers, short_context, steady_frequencies, stretched_context
 from enbanc.models.hf.trace import TOKENS, Trace
-
-_ATTENTION = "enbanc"
 
 
 class Network(NamedTuple):
     graph: Graph
     context: int
+    short_context: int | None
+    """The longest text that takes LongRoPE's short factors."""
+    cut_context: int
+    """The context that enbanc 0.3 gave it, which ends with the first window."""
     digest: bytes
     """Of every weight, and of the tables that loading computed."""
     reversed_graph: bytes | None
@@ -30,24 +33,10 @@ class Network(NamedTuple):
     matrices: Matrices
 
 
-class _RoundedPowers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """Loading raises a base to powers for the table of rotary frequencies. PyTorch's last bit of those
-    depends on the processor, so they are worked out in float64 and then rounded."""
-
-    def __torch_function__(
-        self, function: Any, types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
-    ) -> Any:
-        if function.__name__ == "__rpow__" and args[0].dtype == torch.float32 and not args[0].is_meta:
-            base = float(np.float32(args[1]))
-            return torch.tensor([base**power for power in args[0].flatten().tolist()]).view(args[0].shape)
-        return function(*args, **(kwargs or {}))
-
-
 def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
     """The network in `folder`, giving probabilities for the first `size` tokens."""
     torch.set_num_threads(1)  # its work is too small to share out
-    transformers.AttentionInterface.register(_ATTENTION, attention)
-    network = pretrained(folder, attention=_ATTENTION, tables=None if native_tables else _RoundedPowers())
+    network = pretrained(folder, attention=ATTENTION, tables=None if native_tables else RoundedPowers())
     config = network.config.get_text_config()
     if not getattr(config, "is_causal", True):
         raise ModelError(f"the model in {folder} has bidirectional attention, so it cannot continue a text")
@@ -56,17 +45,25 @@ def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
             f"the tokenizer in {folder} has {size} tokens, but the model only {config.vocab_size}: "
             "resize its embeddings, merge any adapter, and save it again"
         )
-    matrices, digest = Matrices(), digest_of(network)
+    if not (declared := getattr(config, "max_position_embeddings", None)):
+        declared = getattr(config, "sliding_window", None) or 0
+    matrices, context = Matrices(), max(declared, stretched_context(config))
     try:
-        with ordered_sets(network) as looped:
-            graph = _graph(network, size, Trace(matrices))
-        with ordered_sets(network, reverse=True):
-            other = _graph(network, size, Trace(matrices)).digest() if looped else None
-        return Network(graph, _context(config, folder), digest, other, matrices)
-    except Unsupported as error:
-        raise ModelError(f"the model in {folder} uses {error}, which has no repeatable form here") from None
-    except (AttributeError, RuntimeError, TypeError) as error:
-        raise ModelError(f"this back end cannot run the architecture in {folder}: {error}") from error
+        digest = digest_of(network)
+        with hooked(network, context or TOKENS):
+            with ordered_sets(network) as looped:
+                graph = _graph(network, size, Trace(matrices))
+            with ordered_sets(network, reverse=True):
+                other = _graph(network, size, Trace(matrices)).digest() if looped else None
+    except ModelError:
+        raise
+    except Exception as error:  # a network may do anything with tensors that it does not expect
+        raise ModelError(f"the model in {folder} cannot be served: it has {cause(network, error)}") from error
+    if not context:
+        raise ModelError(f"{base_of(folder)}/config.json must give max_position_embeddings")
+    cut = min(getattr(config, name, None) or declared for name in ("sliding_window", "attention_chunk_size"))
+    contexts = context, short_context(config), min(cut, declared)
+    return Network(graph, *contexts, digest, other, matrices)
 
 
 def _graph(network: Any, size: int, trace: Trace) -> Graph:
@@ -76,19 +73,15 @@ def _graph(network: Any, size: int, trace: Trace) -> Graph:
             trace.standing_for(value, torch.zeros((1, TOKENS), dtype=torch.int64), second)
             for value in (TOKEN, POSITION)
         )
-        with Recorder(trace):
+
+        def is_long() -> torch.Tensor:
+            with torch._C.DisableTorchFunction():
+                return trace.each(IS_LONG, positions.bool(), [positions])
+
+        with steady_frequencies(network, is_long), Recorder(trace):
             logits = network(input_ids=tokens, position_ids=positions, use_cache=False).logits[..., :size]
         [place], _ = trace.vectors(logits)
     if not trace.graph.layers:
-        raise Unsupported("state other than keys and values")
+        raise Unsupported("no layer of ordinary attention")
     trace.graph.steps.append(Step(OUTPUT, size, Place(trace.graph.value(1)), (place,)))
     return trace.graph
-
-
-def _context(config: transformers.PreTrainedConfig, folder: Path) -> int:
-    """Within a sliding window or a chunk, every token still sees its whole prefix."""
-    names = ("max_position_embeddings", "sliding_window", "attention_chunk_size")
-    limits: list[int] = [limit for name in names if (limit := getattr(config, name, None))]
-    if not limits:
-        raise ModelError(f"{base_of(folder)}/config.json must give max_position_embeddings")
-    return min(limits)

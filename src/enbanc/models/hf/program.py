@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import I64, Records
-from enbanc.models.hf.graph import LINEAR, POSITION, ROUND, STORE, TOKEN, Graph, Place, Step
+from enbanc.models.hf.graph import POSITION, PRODUCTS, ROUND, STORE, TOKEN, Graph, Place, Step
 from enbanc.models.hf.integer import BLOCK, ROUNDED
 from enbanc.models.hf.matmul import PANEL
 from enbanc.models.hf.native import CACHE_LINE, FLOAT, aligned
@@ -28,7 +28,8 @@ INSTRUCTION = np.dtype(
         ("weights", np.int64),  # an address
         ("columns", np.int64),
         ("bits", np.int64),
-        ("layer", np.int64),
+        ("matrices", np.int64),
+        ("number", np.int64),
     ]
 )
 
@@ -57,16 +58,14 @@ def lay_out(graph: Graph, rows: int, threads: int) -> tuple[Program, list[object
     instructions, order = np.zeros(len(stages), INSTRUCTION), np.argsort(stages, kind="stable")
     for instruction, index in zip(instructions, order, strict=True):
         step = graph.steps[index]
-        instruction["operation"], instruction["size"], instruction["layer"] = (
-            step.operation,
-            step.size,
-            step.layer,
-        )
+        instruction["operation"], instruction["size"] = step.operation, step.size
+        instruction["number"] = step.number
         for name, place in zip(("out", "first", "second"), (step.out, *step.inputs), strict=False):
             instruction[name] = operand(place)
         if step.weights:
             instruction["weights"] = step.weights.lines.ctypes.data
             memory.append(step.weights)
+            instruction["matrices"] = len(step.weights.lines) // -(-step.weights.columns // PANEL)
             instruction["columns"], instruction["bits"] = step.weights.columns, step.weights.bits
     program = Program(
         instructions,
@@ -83,7 +82,7 @@ def _with_rounding(traced: Graph) -> Graph:
     graph = replace(traced, sizes=list(traced.sizes), steps=[])
     rounded: dict[tuple[Place, int], Place] = {}
     for step in traced.steps:
-        if step.operation >= LINEAR and step.weights and step.weights.integer:
+        if step.operation in PRODUCTS and step.weights and step.weights.integer:
             if (vector := (step.inputs[0], step.size)) not in rounded:
                 rounded[vector] = Place(graph.value(step.size // BLOCK * ROUNDED // FLOAT))
                 graph.steps.append(Step(ROUND, step.size, rounded[vector], step.inputs[:1]))
@@ -98,7 +97,7 @@ def _stages(graph: Graph) -> list[int]:
     stages = []
     for step in graph.steps:
         latest = max(written[place.value] for place in step.inputs)
-        stages.append((latest + 1) | 1 if step.operation >= LINEAR else latest + latest % 2)
+        stages.append((latest + 1) | 1 if step.operation in PRODUCTS else latest + latest % 2)
         written[step.out.value] = max(written[step.out.value], stages[-1])
     return stages
 

@@ -13,8 +13,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from enbanc.decoding.arrays import I64
-from enbanc.models.hf.graph import COPY, FILL, Graph, Place, Step, Unsupported
+from enbanc.decoding.arrays import F32, I64
+from enbanc.models.hf.graph import COPY, FILL, GATHER, Graph, Place, Step, UnknownOperation
+from enbanc.models.hf.lazy import reader
 from enbanc.models.hf.matmul import Panels
 from enbanc.models.hf.matrices import Matrices
 
@@ -29,14 +30,15 @@ class Trace:
         self._twins: dict[int, tuple[Tensor, Tensor]] = {}  # by id, which the dummy keeps in use
         self._constants: dict[bytes, int] = {}
         self._matrices = matrices
+        self._stacks = False
 
     def twin(self, item: object) -> Tensor | None:
         """None unless `item` is a tensor that depends on the tokens."""
         return self._twins.get(id(item), (None, None))[1]
 
     def bind(self, dummy: Tensor, twin: Tensor) -> Tensor:
-        if dummy.dtype not in (torch.float32, torch.int64):  # whole numbers are small, and kept as floats
-            raise Unsupported(f"arithmetic in {dummy.dtype}")
+        if dummy.dtype not in (torch.float32, torch.int64, torch.bool):  # all are kept as floats
+            raise UnknownOperation(f"arithmetic in {dummy.dtype}")
         self._twins[id(dummy)] = dummy, twin
         return dummy
 
@@ -58,7 +60,8 @@ class Trace:
                 sources.append(self._constant(torch.as_tensor(operand).float().expand(dummy.shape), second))
             else:
                 codes = _one_token(twin.expand(dummy.shape).numpy(), second)
-                sources.append(self._gathered(codes) if (np.diff(codes) == 0).any() else codes)
+                apart = (np.diff(codes) == 0).any() or self._is_strided(codes)
+                sources.append(self._gathered(codes) if apart else codes)
         value = self.graph.value(len(sources[0]))
         for start, size in _runs(np.all(np.diff(sources) == 1, axis=0)):
             inputs = tuple(_place(codes[start]) for codes in sources)
@@ -71,7 +74,7 @@ class Trace:
         Also returns which vectors are the second token's, in the form that `standing_for` takes.
         """
         if (twin := self.twin(tensor)) is None:
-            raise Unsupported("a product or sum over something other than the tokens")
+            raise UnknownOperation("a product or sum over something other than the tokens")
         codes = twin.numpy()
         second = codes[(..., *[slice(1)] * dimensions)] & _SECOND > 0
         own = _one_token(codes, np.broadcast_to(second, codes.shape))
@@ -82,32 +85,49 @@ class Trace:
     def weights(self, matrix: Tensor) -> Panels:
         """A right-hand matrix, or a stack of them."""
         if self.twin(matrix) is not None or matrix.dtype != torch.float32:
-            raise Unsupported("a matrix product outside linear layers and attention")
+            raise UnknownOperation("a matrix product outside linear layers and attention")
+        self._stacks |= matrix.dim() > 2
         return self._matrices.panels(matrix)
 
+    def table(self, content: F32) -> int:
+        """The value that holds these constants."""
+        if content.tobytes() not in self._constants:
+            value = self._constants[content.tobytes()] = self.graph.value(len(content))
+            self.graph.constants[value] = content
+        return self._constants[content.tobytes()]
+
     def _constant(self, tensor: Tensor, second: Any) -> I64:
-        content = tensor.detach().numpy()
+        content = reader(tensor)(...).numpy()
         own = content[~second]
         if own.tobytes() != content[second].tobytes():
-            raise Unsupported("a table that depends on a token's place in the pass")
-        if own.tobytes() not in self._constants:
-            value = self._constants[own.tobytes()] = self.graph.value(len(own))
-            self.graph.constants[value] = own
-        return (self._constants[own.tobytes()] << 33) + np.arange(len(own))
+            raise UnknownOperation("a table that depends on a token's place in the pass")
+        return (self.table(own) << 33) + np.arange(len(own))
+
+    def _is_strided(self, codes: I64) -> bool:
+        """Whether one GATHER should fetch them, in place of a step for each.
+
+        Only in networks with experts, since the steps of the others are in released fingerprints.
+        """
+        return bool(self._stacks and np.ptp(codes >> 33) == 0 and 2 * (np.diff(codes) > 1).sum() > len(codes))
 
     def _gathered(self, codes: I64) -> I64:
         """The codes of a new value that holds these elements side by side."""
         value, gaps = self.graph.value(len(codes)), np.diff(codes)
-        operation, gap = (FILL, 0) if (gaps == 0).any() else (COPY, 1)
-        for start, size in _runs(gaps == gap):
-            self.graph.steps.append(Step(operation, size, Place(value, start), (_place(codes[start]),)))
+        if self._is_strided(codes):
+            source, offsets = _place(codes[0]).value, self.table((codes % _SECOND).astype(np.float32))
+            size, inputs = self.graph.sizes[source], (Place(source), Place(offsets))
+            self.graph.steps.append(Step(GATHER, size, Place(value), inputs, number=len(codes)))
+        else:
+            operation, gap = (FILL, 0) if (gaps == 0).any() else (COPY, 1)
+            for start, size in _runs(gaps == gap):
+                self.graph.steps.append(Step(operation, size, Place(value, start), (_place(codes[start]),)))
         return (value << 33) + np.arange(len(codes))
 
 
 def _one_token(codes: I64, second: Any) -> I64:
     own: I64 = codes[~second]
     if (own & _SECOND).any() or not np.array_equal(own + _SECOND, codes[second]):
-        raise Unsupported("an operation across tokens")
+        raise UnknownOperation("an operation across tokens")
     return own
 
 
