@@ -29,6 +29,7 @@ class Options(TypedDict, total=False):
     stop_at_clause_end: bool | None
     ignore_eos: bool | None
     date: str | None
+    chat_template_kwargs: Mapping[str, bool | int | str] | None
     matter: str | None
     parent: str | None
     clause_start: int | None
@@ -66,6 +67,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
     stop_at_clause_end: bool = False
     ignore_eos: bool
     date: str | None = None
+    chat_template_kwargs: dict[str, bool | int | str] = msgspec.field(default_factory=dict)
     rule: int
 
 

@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from enbanc.domain.tokenizer import SAMPLE, Tokenizer, fallback_piece, fingerprint_of
-from enbanc.domain.turn import Turn, today
+from enbanc.domain.turn import TemplateKwargs, Turn, today
 
 # A byte-level vocabulary writes a printable Latin-1 byte as itself, and the others as U+0100 and on.
 _UNPRINTABLE = [*range(33), *range(127, 161), 173]
@@ -145,10 +145,15 @@ class HubTokenizer(Tokenizer):
     def _split(self, text: str) -> list[int]:
         return [token for token in _ids(self._model, text) if self.pieces[token]]
 
-    def encode_messages(self, messages: Sequence[Turn], date: datetime.date | None = None) -> list[int]:
+    def encode_messages(
+        self,
+        messages: Sequence[Turn],
+        date: datetime.date | None = None,
+        variables: TemplateKwargs | None = None,
+    ) -> list[int]:
         if self._chat is None:
             return super().encode_messages(messages)
-        text, tokens = self._chat.encode(messages, date or today())
+        text, tokens = self._chat.encode(messages, date or today(), variables or {})
         self.require_spelled(text, tokens)
         return tokens
 
@@ -183,14 +188,16 @@ class _Chat:
         harmless = [tag for tag in tags if tag.casefold() not in every_name and not self._names.search(tag)]
         self._tags = re.compile(f"({'|'.join(harmless) or '(?!)'})")
 
-    def encode(self, messages: Sequence[Turn], date: datetime.date) -> tuple[str, list[int]]:
+    def encode(
+        self, messages: Sequence[Turn], date: datetime.date, variables: TemplateKwargs
+    ) -> tuple[str, list[int]]:
         """The rendered text without its control tokens, and all of its tokens."""
         used = self._own_characters.union(*(message.content for message in messages))
         masks = dict(zip(self._edges, (code for code in _PRIVATE_USE if chr(code) not in used), strict=False))
         if len(masks) < len(self._edges):
             raise ValueError("the messages hold too many private-use characters")
         masked = [Turn(each.role, self._masked(each.content, masks)) for each in messages]
-        rendered = self._template.render(masked, date)
+        rendered = self._template.render(masked, date, **variables)
         unmask = {mask: edge for edge, mask in masks.items()}
         aliased = self._names.sub(lambda name: self._aliases[name[0]], rendered).translate(unmask)
         ids = _ids(self._model, aliased)

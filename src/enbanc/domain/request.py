@@ -19,7 +19,7 @@ from enbanc.domain.masks import AskedTerms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.settings import SEAM_RULE, Reconstruction, Settings
-from enbanc.domain.turn import Turn, today
+from enbanc.domain.turn import TemplateKwargs, Turn, today
 
 MAX_SEED = 2**53 - 1
 """The largest integer that survives JavaScript's numbers."""
@@ -30,13 +30,15 @@ MAX_MESSAGES = 1000
 Body = TypeVar("Body", bound=msgspec.Struct)
 Encode = Callable[[str], Sequence[int]]
 """`Tokenizer.encode`."""
-EncodeMessages = Callable[[Sequence[Turn], datetime.date | None], list[int]]
+EncodeMessages = Callable[[Sequence[Turn], datetime.date | None, TemplateKwargs], list[int]]
 """`Tokenizer.encode_messages`."""
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
 Id = Annotated[str, Meta(max_length=64, pattern=r"^[0-9A-Za-z_-]+$")]
 ONE_LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
 
 _USE_MESSAGES = "send a conversation as messages, to /v1/chat/completions, and any other text without it"
+_SET_BY_US = "messages|tools|documents|add_generation_prompt|strftime_now|raise_exception|.*_token"
+_VARIABLE = re.compile(rf"(?!({_SET_BY_US})$)\w{{1,64}}", re.ASCII)
 _DEFAULTS = Settings(seed=0)
 _PLACE = re.compile(r" - at `\$\.(?P<path>(?P<name>\w{1,64})[^`]{0,100})`$")
 
@@ -74,6 +76,8 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     ignore_eos: bool = False
     date: datetime.date | None = None
     """For a chat template that states the date. None is today."""
+    chat_template_kwargs: TemplateKwargs = msgspec.field(default_factory=dict)
+    """Switches for the chat template, such as `enable_thinking`."""
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
     mask: bool | AskedTerms | None = None
     """Whether to hide names from the firms, perhaps with terms of one's own. None follows the parent."""
@@ -191,9 +195,10 @@ def resolve_tidied(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
     field = "messages" if request.messages else "prompt"
+    variables = _template_variables(request)
     try:
         if request.messages:
-            prompt = _message_tokens(request, chat)
+            prompt = _message_tokens(request, variables, chat)
         else:
             prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
     except ValueError as error:
@@ -225,6 +230,7 @@ def resolve_tidied(
         stop_at_clause_end=request.stop_at_clause_end,
         ignore_eos=request.ignore_eos,
         date=request.date,
+        chat_template_kwargs=variables,
         rule=_rule(request, space_in_prompt=space_in_prompt),
         space_in_prompt=space_in_prompt,
     )
@@ -266,6 +272,8 @@ def _explain(problem: str) -> RequestError:
             detail = "expected one line of text, with no control characters"
         elif detail.endswith("of length >= 1"):
             detail = "must not be empty"
+        elif name == "chat_template_kwargs":
+            detail = 'expected up to 16 variables, each true, false, a whole number or a level such as "low"'
         elif name == "reconstruction":
             detail = f"expected one of {', '.join(Reconstruction)}"
         return RequestError(f"{place['path']}: {detail[:1].lower()}{detail[1:]}", name)
@@ -286,11 +294,26 @@ def _is_text(value: object) -> bool:
     return True
 
 
-def _message_tokens(request: SessionRequest, chat: EncodeMessages | None) -> list[int]:
+def _template_variables(request: SessionRequest) -> TemplateKwargs:
+    field = "chat_template_kwargs"
+    given: TemplateKwargs = {name: x for name, x in request.chat_template_kwargs.items() if x is not None}
+    if given and not request.messages:
+        message = f"{field} needs messages, and a roster with a chat template"
+        raise RequestError(message, field, "unsupported_parameter")
+    for name in given:
+        if not _VARIABLE.fullmatch(name):
+            raise RequestError(f"{field} cannot set {name[:64]!r}", field)
+    return given
+
+
+def _message_tokens(
+    request: SessionRequest, variables: TemplateKwargs, chat: EncodeMessages | None
+) -> list[int]:
     if chat is None:
         raise ValueError("messages are not supported here")
     *earlier, last = request.messages
-    return chat([*earlier, Turn(last.role, for_models(request.open_text) or last.content)], request.date)
+    messages = [*earlier, Turn(last.role, for_models(request.open_text) or last.content)]
+    return chat(messages, request.date, variables)
 
 
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:

@@ -5,6 +5,8 @@ import enum
 
 import msgspec
 
+from enbanc.domain.turn import TemplateKwargs
+
 SEAM_RULE = 3
 RULES = (1, 2, SEAM_RULE)
 """The versions of the decoding rule in docs/decoding.md. The second adds the penalties, and the third a first
@@ -39,6 +41,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     ignore_eos: bool = False
     date: datetime.date | None = None
     """The day that the chat template was told of, if the prompt came from messages."""
+    chat_template_kwargs: TemplateKwargs = msgspec.field(default_factory=dict)
     rule: int = 1
     space_in_prompt: bool = False
     """Whether the prompt's text ends in a space that its tokens lack. The output's text then omits

@@ -123,17 +123,20 @@ class Template:
             reason = error.msg if isinstance(error, SyntaxError) else error  # Its line is not the template's.
             raise ValueError(f"the chat template does not compile: {reason}") from None
 
-    def render(self, messages: Sequence[Turn], date: datetime.date) -> str:
+    def render(self, messages: Sequence[Turn], date: datetime.date, /, **variables: object) -> str:
         """The conversation up to where the assistant writes. Raises ValueError.
 
         A last message of the assistant's is left open, for the models to continue.
         """
         *earlier, last = messages
+        if self._as_transformers:
+            variables["strftime_now"] = date.strftime
         if last.role != "assistant":
-            return self._run(messages, date, generation_prompt=True)
+            return self._run(messages, variables, generation_prompt=True)
         if not self._as_transformers:
-            return self._run(earlier, date, generation_prompt=True) + last.content
-        whole = self._run([*earlier, Turn(last.role, last.content + _GOES_ON)], date, generation_prompt=False)
+            return self._run(earlier, variables, generation_prompt=True) + last.content
+        marked = [*earlier, Turn(last.role, last.content + _GOES_ON)]
+        whole = self._run(marked, variables, generation_prompt=False)
         text, found, rest = whole.rpartition(_GOES_ON.strip())
         if not found or last.content.strip() not in text:
             raise ValueError(
@@ -141,11 +144,13 @@ class Template:
             )
         return text if rest.startswith(" ") else text.rstrip()
 
-    def _run(self, messages: Sequence[Turn], date: datetime.date, *, generation_prompt: bool) -> str:
+    def _run(self, messages: Sequence[Turn], given: dict[str, object], *, generation_prompt: bool) -> str:
         room = _MOST_OWN_TEXT + 2 * sum(len(message.content) for message in messages)
-        variables = {"messages": msgspec.to_builtins(list(messages)), "tools": None, "documents": None}
-        if self._as_transformers:
-            variables["strftime_now"] = date.strftime
+        variables = given | {
+            "messages": msgspec.to_builtins(list(messages)),
+            "tools": None,
+            "documents": None,
+        }
         parts = []
         _longest.set(4 * room)
         _steps_left.set(_MOST_STEPS + 2 * len(messages) ** 2)

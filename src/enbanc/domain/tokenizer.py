@@ -16,7 +16,7 @@ import sentencepiece
 
 from enbanc.domain.normal_forms import composed
 from enbanc.domain.roster import Vocabulary
-from enbanc.domain.turn import Turn
+from enbanc.domain.turn import TemplateKwargs, Turn
 
 
 def _replace_one_byte(error: UnicodeError) -> tuple[str, int]:
@@ -96,7 +96,12 @@ class Tokenizer(ABC):
         self.require_spelled(text, tokens)
         return tokens
 
-    def encode_messages(self, messages: Sequence[Turn], date: datetime.date | None = None) -> list[int]:
+    def encode_messages(
+        self,
+        messages: Sequence[Turn],
+        date: datetime.date | None = None,
+        variables: TemplateKwargs | None = None,
+    ) -> list[int]:
         """The tokens of a conversation, up to where the assistant writes. Raises ValueError.
 
         `date` is what the template takes for the present day, and is today unless it is given.

@@ -1,9 +1,15 @@
 """One message of a conversation, for rosters that have a chat template."""
 
 import datetime
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
+from msgspec import Meta
+
+_Level = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max", "auto", "enabled", "disabled"]
+_Value = bool | Annotated[int, Meta(ge=-1, le=1 << 20)] | _Level | None
+TemplateKwargs = Annotated[dict[str, _Value], Meta(max_length=16)]
+"""Variables for the chat template. They hold no free text, which would reach the firms unmasked."""
 
 
 class Turn(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

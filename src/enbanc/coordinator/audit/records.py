@@ -144,7 +144,8 @@ def _as_sent(session: Session, masking: Masking) -> Session:
 
 
 def _made_from_messages(session: Session, roster: Roster, tokenizer: Tokenizer) -> bool:
-    request = SessionRequest(messages=session.messages, date=session.settings.date)
+    date, variables = session.settings.date, session.settings.chat_template_kwargs
+    request = SessionRequest(messages=session.messages, date=date, chat_template_kwargs=variables)
     try:
         prompt, _ = resolve(request, roster, tokenizer.encode, chat=tokenizer.encode_messages)
     except RequestError:

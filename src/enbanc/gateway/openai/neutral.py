@@ -42,8 +42,7 @@ _VLLM_SWITCHES = """
 """
 _VLLM_LISTS = "bad_words documents logits_processors logprob_token_ids previous_input_messages stop_token_ids"
 _VLLM_OBJECTS = """
-    chat_template_kwargs ec_transfer_params kv_transfer_params media_io_kwargs mm_processor_kwargs
-    structured_outputs vllm_xargs
+    ec_transfer_params kv_transfer_params media_io_kwargs mm_processor_kwargs structured_outputs vllm_xargs
 """
 _VLLM: dict[str, Neutral] = {
     **dict.fromkeys(_VLLM_SWITCHES.split(), (False,)),

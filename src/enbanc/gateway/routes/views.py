@@ -13,7 +13,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State
 from enbanc.domain.settings import Reconstruction
-from enbanc.domain.turn import Turn
+from enbanc.domain.turn import TemplateKwargs, Turn
 
 _PREVIEW = 200
 
@@ -46,6 +46,7 @@ class Overview(msgspec.Struct, kw_only=True):
     stop_at_clause_end: bool
     ignore_eos: bool
     date: datetime.date | None
+    chat_template_kwargs: TemplateKwargs
     rule: int
 
 
