@@ -97,7 +97,7 @@ def test_the_number_of_threads_changes_no_bit(tmp_path, monkeypatch):
 def test_it_passes_the_worker_check(tmp_path):
     save_tiny(tmp_path)
     findings = {finding.name: finding.passed for finding in check(tmp_path)}
-    assert list(findings.values()) == [True] * 11
+    assert list(findings.values()) == [True] * 12
     assert "same from a shared prefix" in findings
 
 
@@ -203,7 +203,7 @@ def test_evaluating_holds_one_passage_at_a_time(tmp_path, monkeypatch):
     save_tiny(tmp_path)
     model, held = load_model(tmp_path), []
     monkeypatch.setattr(evaluate, "load_model", lambda _: model)
-    evaluate._own(tmp_path, ["The Licensee shall pay."] * 3, lambda *_: held.append(len(model._caches)))
+    evaluate.measure(tmp_path, ["The Licensee shall pay."] * 3, lambda *_: held.append(len(model._caches)))
     assert held == [0, 0, 0]
 
 
