@@ -114,7 +114,7 @@ async def test_two_full_standbys_that_ask_each_other_first_still_get_the_newer_b
         await trio.archived()
         first = (await survey(trio.nodes, trio.identity))[0].archive.since
         etcd = next(each for each in trio.program(0, "--data-dir=").cmdline() if "--data-dir=" in each)
-        file = Path(etcd.partition("=")[2]).parent / "locks/enbanc-backup.lock"
+        file = next(Path(etcd.partition("=")[2]).parent.rglob("*.locks")) / "enbanc-backup.lock"
         with file.open("a") as lock:
             await until(locked)  # So the next backup is late.
             for _ in range(10):
