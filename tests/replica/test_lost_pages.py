@@ -91,7 +91,8 @@ async def vacuum(trio: Trio, index: int, what: str) -> None:
 async def files_of(trio: Trio, *tables: str) -> tuple[int, list[Path]]:
     """The primary, once it has written these tables out, and their files in any node's folder."""
     primary, *_ = await trio.healthy()
-    await vacuum(trio, primary, f"FREEZE {', '.join(TABLES)}")  # or a reader would write the page again
+    # Or a reader would write the page again, or the last page might hold only a deleted row.
+    await vacuum(trio, primary, f"(FREEZE, INDEX_CLEANUP ON, TRUNCATE) {', '.join(TABLES)}")
     owner = await dial(trio.nodes[primary], trio.identity)
     path = """SELECT pg_relation_filepath(CASE WHEN $1 LIKE '%.toast' THEN reltoastrelid ELSE oid END)
               FROM pg_class WHERE oid = split_part($1, '.', 1)::regclass"""
