@@ -5,9 +5,12 @@ import sys
 
 import pytest
 
-from tests.models.tiny import save_tiny
+from enbanc.lab.home import Home
+from enbanc.models.firms import load_model
+from tests.models.tiny import TEXT, save_tiny
 
-pytest.importorskip("torch")
+torch = pytest.importorskip("torch")
+transformers = pytest.importorskip("transformers")
 pytestmark = pytest.mark.heavy
 
 GROWTH = """
@@ -44,9 +47,19 @@ def test_loading_takes_little_more_than_the_weights(tmp_path):
     assert 0.9 < int(growth) / (large / "model.safetensors").stat().st_size < 1.3
 
 
-def test_a_local_cluster_makes_its_roster_without_holding_a_model(tmp_path):
-    from enbanc.lab.home import Home
-    from enbanc.models.firms import load_model
+def test_an_architecture_may_edit_its_weights_as_they_load(tmp_path, monkeypatch):
+    network, tie = save_tiny(tmp_path), transformers.LlamaForCausalLM.tie_weights
 
+    def editing(self, *arguments, **options):
+        self.lm_head.weight.data[5].zero_()
+        tie(self, *arguments, **options)
+
+    monkeypatch.setattr(transformers.LlamaForCausalLM, "tie_weights", editing)
+    network.tie_weights()
+    expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1)
+    assert load_model(tmp_path).probabilities(0, TEXT)[5] == pytest.approx(expected[5].item(), rel=0.02)
+
+
+def test_a_local_cluster_makes_its_roster_without_holding_a_model(tmp_path):
     save_tiny(folder := Home(tmp_path).model(0))
     assert run(ROSTER, tmp_path) == [load_model(folder).fingerprint, "False"]

@@ -19,6 +19,7 @@ torch = pytest.importorskip("torch")
 pytestmark = pytest.mark.heavy
 
 SIZES = {"hidden_size": 96, "intermediate_size": 544, "initializer_range": 0.08}
+EXPERTS = {"num_local_experts": 3, "num_experts_per_tok": 2}
 
 
 def quantize(folder, out, bits=8):
@@ -38,7 +39,10 @@ def distance(folder, network):
 
 
 @pytest.mark.parametrize(("bits", "within"), [(8, 0.02), (4, 0.1)])
-@pytest.mark.parametrize(("architecture", "options"), [("llama", {}), ("gpt2", {"n_inner": 544})])
+@pytest.mark.parametrize(
+    ("architecture", "options"),
+    [("llama", {}), ("gpt2", {"n_inner": 544}), ("mixtral", EXPERTS), ("gpt_oss", EXPERTS)],
+)
 def test_a_converted_model_is_close_and_has_its_own_fingerprint(
     tmp_path, architecture, options, bits, within
 ):

@@ -24,6 +24,10 @@ REORDERINGS = _COPIES | {"detach", "alias", "t", "transpose", "permute", "unsque
 _PIECE = 1 << 20  # elements
 
 
+class ChangedInPlace(RuntimeError):
+    """A lazy tensor can be replaced, but not edited."""
+
+
 @dataclass(frozen=True)
 class Entry:
     """A tensor of a file."""
@@ -114,7 +118,7 @@ class Lazy(Tensor):  # type: ignore[misc]
             args[0].data = args[1].float().expand_as(args[0]).clone()
             return args[0]
         if operation._schema.is_mutable and isinstance(args[0], Lazy):
-            raise RuntimeError(f"{operation} changes a weight in place")
+            raise ChangedInPlace(f"{operation} changes a weight in place")
         if operation is torch.ops.aten.equal.default and args[0].shape == args[1].shape:  # of tied weights
             return all(map(torch.equal, *map(pieces, args)))
         tensors = [each for each in tree_leaves(args) if isinstance(each, Tensor)]

@@ -1,6 +1,7 @@
 """Loads a folder with Transformers and PEFT. What they would skip with a warning stops the load."""
 
 import contextlib
+import functools
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,7 +13,7 @@ import transformers
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError
 from enbanc.models.hf import contents
-from enbanc.models.hf.lazy import tensors_of
+from enbanc.models.hf.lazy import ChangedInPlace, reader, tensors_of
 
 
 def pretrained(folder: Path, *, attention: str | None, tables: Any = None) -> Any:
@@ -48,7 +49,11 @@ def _from_files(folder: Path, files: list[Path], **options: Any) -> Any:
     with torch.device("meta"):  # Only the architecture's own class takes tensors.
         outline = transformers.AutoModelForCausalLM.from_config(config, trust_remote_code=False)
     tensors = {name: tensor for file in files for name, tensor in tensors_of(file).items()}
-    return type(outline).from_pretrained(None, config=outline.config, state_dict=tensors, **options)
+    load = functools.partial(type(outline).from_pretrained, None, config=outline.config, **options)
+    try:
+        return load(state_dict=tensors)
+    except ChangedInPlace:  # Such an architecture takes four bytes a weight more while it loads.
+        return load(state_dict={name: reader(tensor)(...) for name, tensor in tensors.items()})
 
 
 def _whole(folder: Path, attention: str | None) -> Any:

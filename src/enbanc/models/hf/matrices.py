@@ -70,7 +70,7 @@ def _form(matrix: Tensor) -> Form | None:
 def _as_stored(tensor: Lazy) -> Iterator[Tensor]:
     for entry in tensor.recipe.entries():
         for suffix in (CODES, SCALES) if entry.form else ("",):
-            yield entry.mapped(suffix).view(torch.uint8)
+            yield entry.mapped(suffix)
 
 
 def digest_of(network: Any) -> bytes:
@@ -78,5 +78,5 @@ def digest_of(network: Any) -> bytes:
     digest = hashlib.sha256()
     for _, tensor in sorted(dict([*network.named_parameters(), *network.named_buffers()]).items()):
         for piece in _as_stored(tensor) if is_quantized(tensor) else pieces(tensor):
-            digest.update(piece.contiguous().numpy())
+            digest.update(piece.contiguous().flatten().view(torch.uint8).numpy())
     return digest.digest()

@@ -12,6 +12,7 @@ from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.card import TOKENIZER, ModelError, backend_of, load_tokenizer
 from enbanc.models.hf.blocks import CODES, SCALES, Form
 from enbanc.models.hf.contents import INDEX, weight_files
+from enbanc.models.hf.graph import LOOK_UP
 from enbanc.models.hf.integer import BLOCK
 from enbanc.models.hf.lazy import Entry, Lazy, tensors_of
 from enbanc.models.hf.matrices import INNER
@@ -52,12 +53,18 @@ def _forms(folder: Path, bits: int) -> dict[Entry, Form]:
     """Only running the network shows which tensors are multiplied, and along which axis."""
     size = load_tokenizer(folder).vocabulary.size
     forms: dict[Entry, Form] = {}
-    for matrix in load_network(folder, size, native_tables=False).matrices.in_files():
+    network = load_network(folder, size, native_tables=False)
+    tables = {
+        step.weights.columns for step in network.graph.steps if step.weights and step.operation == LOOK_UP
+    }
+    for matrix in network.matrices.in_files():
         if any(entry.form for entry in matrix.recipe.entries()):
             raise ModelError(f"{folder} is quantized already: convert the original")
         for axis in (-1, -2):
             if _becomes_inner(matrix, axis):
-                form = Form(bits if _FEW_COLUMNS < matrix.shape[-1] < size else 8, axis)
+                form = Form(
+                    8 if matrix.shape[-1] <= _FEW_COLUMNS or matrix.shape[-1] in tables else bits, axis
+                )
                 forms |= dict.fromkeys(matrix.recipe.entries(), form)
     if not forms:
         raise ModelError(f"{folder} has no plain float matrix whose inner size is a multiple of {BLOCK}")
