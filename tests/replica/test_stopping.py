@@ -1,6 +1,8 @@
 """A store node is told to stop just as something else goes wrong."""
 
 import asyncio
+import os
+import subprocess
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
 
@@ -8,7 +10,7 @@ import pytest
 
 from enbanc.replica.integrity import pages
 from enbanc.replica.node import Node
-from enbanc.replica.postgres.programs import ProgramFailed
+from enbanc.replica.postgres.programs import ProgramFailed, Programs
 from enbanc.store.postgres.servers import dial
 from tests.replica.trio import Trio, until
 
@@ -32,6 +34,13 @@ async def test_a_node_that_is_stopped_as_a_program_fails_does_not_start_afresh()
     running = asyncio.create_task(node.run(MagicMock(), stop))
     await asyncio.wait([running])
     assert disk.prepare.call_count == 1
+
+
+def test_a_child_that_another_thread_has_waited_for_ends_no_node(monkeypatch: pytest.MonkeyPatch) -> None:
+    (child := subprocess.Popen(["true"])).wait()
+    monkeypatch.setattr(os, "waitid", looks := MagicMock(side_effect=[MagicMock(si_pid=child.pid), None]))
+    Programs.reap(MagicMock(_known={}))
+    assert looks.call_count == 2
 
 
 @pytest.mark.heavy

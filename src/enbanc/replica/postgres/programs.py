@@ -121,7 +121,8 @@ class Programs:
             if (process := self._known.get(ended.si_pid)) and process.returncode is None:
                 process.wait()
             else:
-                os.waitpid(ended.si_pid, 0)
+                with contextlib.suppress(ChildProcessError):  # a thread may have just waited for its own
+                    os.waitpid(ended.si_pid, 0)
         self._known = {pid: process for pid, process in self._known.items() if process.returncode is None}
 
     def _dropping_root(self, user: pwd.struct_passwd) -> list[str]:
