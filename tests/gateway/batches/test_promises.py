@@ -11,16 +11,16 @@ import pytest
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.batches import run, runner
 from enbanc.gateway.reading import retention
-from enbanc.store import NoSuchSession, Store, Unavailable, open_store
+from enbanc.store import Store, Unavailable, open_store
 from enbanc.store.backup import backups
 from enbanc.store.integrity import checking, repair
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.tables import batch_ids
 from enbanc.store.tables.accounts import key_id
-from enbanc.store.tables.batches import Batches, BatchLine
+from enbanc.store.tables.batches import Batches
 from enbanc.store.tables.files import Piece
-from enbanc.store.tables.sessions import Conditions, Sessions
+from enbanc.store.tables.sessions import Sessions
 from tests.gateway.batches.desk import RESPONSES, Desk, line
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, until
@@ -139,7 +139,7 @@ async def test_a_batch_that_is_stopped_keeps_what_has_finished(desk: Desk, code:
     store, maker = desk.rig.store, Desk(desk.rig, await desk.rig.client("Ada"))
     batch = await maker.submit(map(line, range(6)))
     await desk.write((await desk.open_sessions(2))[:1])
-    [waiting, _] = await desk.open_sessions(2)
+    await desk.open_sessions(2)
     await {
         "batch_cancelled": lambda: desk.api.batches.cancel(batch.id),
         "batch_expired": lambda: store.uptime.advance(24 * 60 + 1),
@@ -152,13 +152,6 @@ async def test_a_batch_that_is_stopped_keeps_what_has_finished(desk: Desk, code:
     assert await desk.failures(batch) == [(name, code) for name in "12345"]
     states = [each["state"] for each in (await desk.user.get("/v1/sessions"))["data"]]
     assert states == ["cancelled", "cancelled", "finished"]
-    late = BatchLine(batch.id, 6)
-    with pytest.raises(NoSuchSession):
-        await store.sessions.create(
-            await store.sessions.get(waiting),
-            session_id=late.session(0),
-            conditions=Conditions(guard=late.guard),
-        )
 
 
 @on_both_databases
@@ -298,3 +291,22 @@ async def test_a_line_of_which_a_part_was_written_off_does_not_run(desk: Desk, a
     await repair.write_off(address)
     batch = await desk.ended(await desk.create(file))
     assert (batch.request_counts.completed, await desk.failures(batch)) == (1, [(None, "invalid_json")])
+
+
+async def test_a_start_that_a_cancellation_overtakes_saves_nothing(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    real, held, cancelled = Sessions.create, asyncio.Event(), asyncio.Event()
+
+    async def late(*arguments: Any, **options: Any) -> Any:
+        held.set()
+        await cancelled.wait()
+        return await real(*arguments, **options)
+
+    monkeypatch.setattr(Sessions, "create", late)
+    batch = await desk.submit([line("a")])
+    await until(held.is_set)
+    await desk.api.batches.cancel(batch.id)
+    cancelled.set()
+    assert await desk.failures(await desk.ended(batch, writing=False)) == [("a", "batch_cancelled")]
+    assert not (await desk.user.get("/v1/sessions"))["data"]
