@@ -75,5 +75,5 @@ def _fits(request: SessionRequest, earlier: NewSession) -> bool:
         asked["stop"] = (request.stop,)
     prompt = asked.pop("prompt")
     return prompt in (earlier.prompt_text, earlier.prompt, earlier.prompt[1:]) and all(
-        value is None or value == became.get(name, _BLANK[name]) for name, value in asked.items()
+        value is None or value == became.get(name, _BLANK.get(name)) for name, value in asked.items()
     )
