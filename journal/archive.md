@@ -53,7 +53,7 @@ Where they had not, the primary made way, with a pause of 3.0 s. Every token was
 
 ## Left
 
-- The archive is on the store's own disks, unencrypted. A repository elsewhere can be pushed to by the same loop.
+- The archive is on the store's own disks, unencrypted. [Another can be off site](offsite.md).
 - Nothing verifies the repository's files before a restore needs them. A repair uses only the primary's repository, so with a bad file there, delete that folder, and the node fetches the others'.
 - `pages.data` has no checksum. It is kept in pieces only if one commit adds about 2 kB to a session.
 - A blank page of PostgreSQL's own catalogue that is used again is not brought back.
