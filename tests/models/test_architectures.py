@@ -80,6 +80,16 @@ def test_it_passes_the_worker_check(tmp_path, family):
     assert {"same as Transformers", "same from a twin's states"} <= {finding.name for finding in findings}
 
 
+def test_the_check_fails_a_model_whose_values_are_too_large_for_float16(tmp_path):
+    network = save_tiny(tmp_path)
+    attention = network.model.layers[0].self_attn
+    attention.v_proj.weight *= 2**20
+    attention.o_proj.weight /= 2**20
+    network.save_pretrained(tmp_path)
+    finding = next(finding for finding in check(tmp_path) if "Transformers" in finding.name)
+    assert "do not fit float16" in finding.detail
+
+
 def test_dynamic_scaling_never_begins_within_the_context(tmp_path):
     rope = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
     network = save_tiny(tmp_path, rope_parameters=rope, max_position_embeddings=300)

@@ -4,6 +4,8 @@ import scipy.special
 
 from enbanc.models.hf import maths
 from enbanc.models.hf.integer import BLOCK, ROUNDED, round_input
+from enbanc.models.hf.experts import top
+from enbanc.models.hf.half import narrowed
 from enbanc.models.hf.matmul import column, project
 from enbanc.models.hf.packing import Packer
 
@@ -27,6 +29,30 @@ def test_functions_are_as_good_as_float32_allows(function, exact, reach):
 
 def panels(matrix):
     return Packer().floats(matrix.shape, matrix.__getitem__)
+
+
+def test_logarithms_are_as_good_as_float32_allows():
+    values = np.geomspace(1e-30, 1e30, 10001, dtype=np.float32)
+    maths.logarithms(values, out := np.empty_like(values))
+    np.testing.assert_allclose(out, np.log(values.astype(np.float64)), rtol=1.2e-7)
+
+
+def test_state_is_rounded_to_the_nearest_float16_and_never_overflows():
+    exact = np.arange(0x7C00, dtype=np.uint16).view(np.float16).astype(np.float32)
+    ties = (exact[1:] + exact[:-1]) / 2
+    sizes = np.concatenate(
+        [exact, ties, np.nextafter(ties, 0), np.nextafter(ties, 1e9), [65520, 1e38]], dtype=np.float32
+    )
+    values = np.concatenate([sizes, -sizes])
+    expected = values.clip(-65504, 65504).astype(np.float16).view(np.uint16)
+    assert [narrowed(value) for value in values] == expected.tolist()
+    assert all(np.isnan(np.uint16(narrowed(each)).view(np.float16)) for each in np.float32([np.inf, np.nan]))
+
+
+def test_of_equal_experts_the_earlier_is_chosen():
+    for scores in np.random.default_rng(0).integers(-3, 3, (50, 12)).astype(np.float32):
+        top(scores, chosen := np.empty(4, np.float32))
+        assert chosen.tolist() == np.argsort(-scores, kind="stable")[:4].tolist()
 
 
 def product(left, right):

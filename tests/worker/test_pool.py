@@ -47,6 +47,17 @@ def test_fingerprints_and_bans_share_one_budget():
     assert model.held == {1: 200, 2: 200}
 
 
+def test_a_former_fingerprint_with_wider_states_keeps_to_its_own_budget():
+    model, former = Fixed(0, 1000), Fixed(0, 500)
+    model.formers, former.fingerprint, former.state_bytes = [former], "former", 8
+    holdings = Holdings({"folder": model}, 1)
+    for each in holdings.models.values():
+        for handle in range(3):
+            each.read(handle, np.ones(200, np.int32))
+    assert (len(model.held), len(former.held)) == (3, 2)
+    assert [offer.open_tokens for offer in holdings.offers] == [1000, 500]
+
+
 def test_orphans_give_way_to_open_sessions_and_only_then():
     rig, pooled = served(model := Fixed(0, 1000))
     for name in ("old", "older"):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
@@ -15,12 +16,14 @@ from torch.overrides import handle_torch_function
 from enbanc.models.hf.graph import Unsupported
 
 ATTENTION = "enbanc"
+_TRACING = threading.Lock()
+"""The hooks are global, so a load that ended would take them from one in another thread."""
 
 
 @contextlib.contextmanager
 def hooked(network: Any, context: int) -> Iterator[None]:
     masks = transformers.masking_utils
-    with contextlib.ExitStack() as undo:
+    with _TRACING, contextlib.ExitStack() as undo:
         ours = {ATTENTION: functools.partial(_mask, context)}
         undo.enter_context(mock.patch.dict(masks.AttentionMaskInterface._global_mapping, ours))
         undo.enter_context(mock.patch.object(masks, "find_packed_sequence_indices", lambda _: None))
