@@ -3,9 +3,9 @@ import pytest
 import scipy.special
 
 from enbanc.models.hf import maths
-from enbanc.models.hf.integer import BLOCK, ROUNDED, round_input
 from enbanc.models.hf.experts import top
 from enbanc.models.hf.half import narrowed
+from enbanc.models.hf.integer import BLOCK, ROUNDED, round_input
 from enbanc.models.hf.matmul import column, project
 from enbanc.models.hf.packing import Packer
 
