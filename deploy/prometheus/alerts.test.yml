@@ -22,6 +22,18 @@ tests:
     promql_expr_test:
       - {expr: count(ALERTS), eval_time: 10m, exp_samples: [{value: 1}]}
 
+  - name: a long wait is an alert once it lasts
+    interval: 1m
+    input_series:
+      - {series: enbanc_queue_wait_seconds, values: 200x5 0x5 120x15}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: QueueLong}
+      - eval_time: 25m
+        alertname: QueueLong
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Lawyers wait 2m 0s for a draft to start."}
+
   - name: a removed firm, for which two old sessions wait, hides no other fault
     interval: 10s
     input_series:

@@ -75,6 +75,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.firm }} takes {{ $value | humanizeDuration }} to answer."}
 
+      - alert: QueueLong
+        expr: max(enbanc_queue_wait_seconds) > 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Lawyers wait {{ $value | humanizeDuration }} for a draft to start."}
+
       - alert: RequestsRefused
         expr: sum(rate(enbanc_http_requests_total{status="429"}[5m])) > 0.1
         for: 10m

@@ -12,8 +12,11 @@ from enbanc.coordinator.placement.lag import Lag
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.node import serving
+from enbanc.gateway.queue.gate import Gate
+from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
+from enbanc.tuning import Tuning
 from enbanc.wire import link
 from enbanc.wire.feed import Delays, Queued, ServerStatus, Spenders, Status
 from enbanc.wire.frames import PREAMBLE, VERSION
@@ -46,8 +49,9 @@ def status(*servers: ServerStatus, name: str = "c0", silent: str = "", **counter
 def after(*moments: list[Status]) -> Report:
     readings = Readings(10)
     for statuses in moments:
-        readings.take(statuses, NOW, 5)
-    return report(ROSTER, moments[-1], set(), list(readings.intervals), NOW)
+        gauges = Gauges.of(statuses, Gate(GatewayConfig(store="none"), Tuning()))
+        readings.take(statuses, gauges, NOW, 5)
+    return report(ROSTER, moments[-1], set(), list(readings.intervals), gauges, NOW)
 
 
 def test_figures_come_from_the_growth_of_totals() -> None:

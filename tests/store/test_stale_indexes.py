@@ -18,7 +18,10 @@ from tests.store.server import Server
 
 pytestmark = pytest.mark.heavy
 
-TABLES = sorted(layout(MIGRATIONS).keys() - {"uptime", "search_blocks", "tokenizers", "coordinators"})
+TABLES = sorted(
+    layout(MIGRATIONS).keys()
+    - {"uptime", "search_blocks", "tokenizers", "coordinators", "gateways", "waiting_requests"}
+)
 PEOPLE = "ann", "bob", "cy", "di"
 Write = Callable[[], Awaitable[object]]
 

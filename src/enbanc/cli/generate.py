@@ -15,7 +15,7 @@ import typer
 from typer import Argument, Option
 
 from enbanc.cli import remote
-from enbanc.client import ApiError, Client, ClientError, Done, Paused, Resumed, Session, prompts
+from enbanc.client import ApiError, Client, ClientError, Done, Paused, Queued, Resumed, Session, prompts
 from enbanc.domain.layouts import lay_out
 from enbanc.domain.published import as_if_published, with_published_start
 
@@ -218,7 +218,7 @@ def _published(client: Client, precedent: str) -> str:
 
 
 def _follow(client: Client, session: Session, *, quiet: bool) -> Done:
-    for event in client.stream(session.id):
+    for event in client.stream(session.id, on_queued=_tell_place):
         if isinstance(event, Paused):
             remote.note(f"paused: waiting for {', '.join(event.waiting_for)}")
         elif isinstance(event, Resumed):
@@ -231,6 +231,11 @@ def _follow(client: Client, session: Session, *, quiet: bool) -> Done:
     if not quiet:
         _write("\n")
     return event
+
+
+def _tell_place(queued: Queued) -> None:
+    estimate = "" if queued.wait_s is None else f", about {queued.wait_s:,} s to wait"
+    remote.note(f"queued: number {queued.place:,}{estimate}")
 
 
 def _write(text: str) -> None:

@@ -3,7 +3,7 @@
 from enbanc.client.api import Client
 from enbanc.client.errors import ApiError, ClientError, Unreachable
 from enbanc.client.shapes import Options, Session, Span, Summary, Worker
-from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
+from enbanc.domain.events import Commit, Done, Event, Paused, Queued, Resumed
 from enbanc.domain.search import Match
 from enbanc.domain.turn import Turn
 
@@ -17,6 +17,7 @@ __all__ = [
     "Match",
     "Options",
     "Paused",
+    "Queued",
     "Resumed",
     "Session",
     "Span",

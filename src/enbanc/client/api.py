@@ -14,10 +14,17 @@ from enbanc.client.errors import ClientError, Unreachable
 from enbanc.client.shapes import Batch, Options, Prompt, Session, Span, Summary
 from enbanc.client.sse import EventReader
 from enbanc.client.transport import Patience, Transport
-from enbanc.domain.events import Commit, Done, Event, Paused, Resumed
+from enbanc.domain.events import Commit, Done, Event, Paused, Queued, Resumed
 
 _Shape = TypeVar("_Shape")
-_EVENTS: dict[bytes, type[Event]] = {b"commit": Commit, b"paused": Paused, b"resumed": Resumed, b"done": Done}
+_EVENTS: dict[bytes, type[Event | Queued]] = {
+    b"queued": Queued,
+    b"commit": Commit,
+    b"paused": Paused,
+    b"resumed": Resumed,
+    b"done": Done,
+}
+_OnQueued = Callable[[Queued], object] | None
 _PAGE = 200
 _KEY_WITH_VERSION = re.compile(r"[0-9a-f]{32}-seen-([0-9]{1,16})")
 """So that whoever repeats a release with the client's key repeats the version too."""
@@ -65,10 +72,10 @@ class Client:
         self._patience_s = patience_s
         self._on_retry = on_retry
 
-    def generate(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
+    def generate(self, prompt: Prompt, *, on_queued: _OnQueued = None, **options: Unpack[Options]) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
         session = self.start(prompt, **options)
-        for _ in self.stream(session.id):
+        for _ in self.stream(session.id, on_queued=on_queued):
             pass
         return self.get(session.id)
 
@@ -106,15 +113,15 @@ class Client:
         """The version of her choices to hide or release, for `seen` in a `mask`."""
         return _decode(self._retried("POST", "/v1/masks", b'{"prompt": "."}', reads=True), _Masks).version
 
-    def stream(self, session: str, after: int = 0) -> Iterator[Event]:
+    def stream(self, session: str, after: int = 0, *, on_queued: _OnQueued = None) -> Iterator[Event]:
         """The events from output token `after` to `Done`, with no token missed or repeated.
 
-        Leaving the loop does not cancel the session.
+        Leaving the loop does not cancel the session. `on_queued` is called every few seconds of a wait.
         """
         patience = self._patience()
         while True:
             try:
-                path = f"{_path(session)}/stream?after={after}"
+                path = f"{_path(session)}/stream?after={after}&queued=1"
                 with self._transport.open("GET", path, timeout_s=self._silence_s) as lines:
                     for event in _events(lines):
                         patience.renew()
@@ -122,7 +129,10 @@ class Client:
                             if event.start != after:
                                 raise ClientError(f"the stream went on at token {event.start}, not {after}")
                             after += len(event.tokens)
-                        if event is not None:
+                        if isinstance(event, Queued):
+                            if on_queued:
+                                on_queued(event)
+                        elif event is not None:
                             yield event
                         if isinstance(event, Done):
                             return
@@ -213,7 +223,7 @@ class Client:
         return Patience(self._patience_s, self._on_retry)
 
 
-def _events(lines: Iterable[bytes]) -> Iterator[Event | None]:
+def _events(lines: Iterable[bytes]) -> Iterator[Event | Queued | None]:
     """Each whole server-sent event. A heartbeat, or an event unknown here, is None."""
     reader = EventReader()
     for line in lines:

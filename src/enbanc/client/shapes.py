@@ -73,6 +73,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
 
 class Session(_Overview, frozen=True, kw_only=True):
     place: int | None = None
+    wait_s: int | None = None
     prompt: str
     messages: list[Turn]
     masking: Masking | None = None

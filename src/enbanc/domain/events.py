@@ -21,6 +21,14 @@ class Resumed(msgspec.Struct, frozen=True):
     pass
 
 
+class Queued(msgspec.Struct, frozen=True):
+    """Where a session waits. It is no `Event`, since only a reader who asks is told."""
+
+    place: int
+    wait_s: int | None
+    """The expected seconds until it starts. None once it only waits for the firms to read its prompt."""
+
+
 class Done(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last event. Its `text` was held back until now, and ends the session's text."""
 

@@ -17,11 +17,13 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     sessions: int
     paused: int
     queued: int
-    """The sessions whose prompts the firms have yet to read."""
+    """The sessions that wait for their turn, or for the firms to read their prompts."""
     queued_tokens: int
     """The tokens of those prompts."""
     held_back: int
-    """Those of the sessions that wait because their users are over their shares."""
+    """Those of the sessions that wait behind all others: bulk work, and users who are over their shares."""
+    wait_s: float = 0.0
+    """What a lawyer at the end of the queue can expect."""
     tokens_per_s: float
     acceptance: float | None
     """The share of draft tokens that were right."""

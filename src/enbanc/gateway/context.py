@@ -24,6 +24,7 @@ from enbanc.gateway.reading.hub import Hub
 from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
 from enbanc.gateway.starting.intake import Asker, Intake
+from enbanc.gateway.starting.takeover import Takeover
 from enbanc.store import Store, User
 from enbanc.store.tables.accounts import key_id
 
@@ -60,7 +61,10 @@ class Gateway:
         self.coordinators = Coordinators(store, self.catalog, self.hub, config)
         self.shares = Shares()
         self.admission = Admission(config, store, self.coordinators.feeds)
-        self.sessions = SessionService(config, store, self.catalog, self.hub, self.coordinators)
+        self.sessions = SessionService(
+            config, store, self.catalog, self.hub, self.coordinators, self.admission
+        )
+        self.takeover = Takeover(store, self.sessions)
         self.history = History(store, self.sessions)
         self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission, self.shares)
         self.intake = Intake(
@@ -154,6 +158,12 @@ async def upload(request: web.Request, limit: int) -> bytes:
     except web.RequestPayloadError:
         raise RequestError("the body's HTTP framing is broken", code="invalid_json") from None
     raise ApiError(413, "body_too_large", f"the body is over {limit:,} bytes; shorten the prompt", "prompt")
+
+
+def drop_body(request: web.Request) -> None:
+    """Before a long wait, once the handler can no longer be run again."""
+    request[_BODY] = b""
+    visit().let_go()
 
 
 async def fields(request: web.Request, limit: int = MAX_BODY) -> dict[str, object]:

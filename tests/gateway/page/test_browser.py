@@ -60,6 +60,20 @@ async def test_a_waiting_lawyer_sees_her_place_until_the_first_word(page: Page, 
     await expect(page.locator("#draft-notice")).not_to_contain_text("queue")
 
 
+async def test_a_lawyer_in_the_queue_can_reload_and_stop(page: Page, rig: Rig) -> None:
+    await sign_in(page, await rig.only_gateway(max_sessions=1, heartbeat_s=0.2), rig.user.key)
+    _, ahead = await rig.user.create(), await rig.user.create()
+    await start(page, "The Licensee ")
+    await expect(page.locator("#draft-notice")).to_contain_text("number 2 in the queue, and should start")
+    await page.reload()
+    await expect(page.locator("#draft-state")).to_have_text("Queued")
+    await rig.user.call("POST", f"/v1/sessions/{ahead}/cancel")
+    await expect(page.locator("#draft-notice")).to_contain_text("number 1 in the queue")
+    await page.locator("#stop").click()
+    await expect(page.locator("#draft-state")).to_have_text("Stopped")
+    await expect(page.locator("#draft-notice")).not_to_contain_text("queue")
+
+
 async def test_a_draft_from_precedent_to_word(page: Page, rig: Rig) -> None:
     await sign_in(page, rig.url, rig.user.key)
     await page.locator("[name=precedent]").fill("Old 🙂 clause.  \r\nSecond line.\n\n")

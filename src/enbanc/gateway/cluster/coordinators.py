@@ -55,9 +55,6 @@ class Coordinators:
     def waiting_for(self, session: Session) -> list[str]:
         return self.feeds.waiting_for(session.id, session.roster, session.owner) if session.open else []
 
-    def place(self, session: Session) -> int | None:
-        return self.feeds.place(session.id) if session.open else None
-
     async def choose(self, roster: str, patience_s: float, affinity: Affinity | None) -> str:
         """The owner for a new session, once every firm of its roster can answer."""
         await self._until(lambda: self.feeds.absent(roster) is not None, _RESTART_S)

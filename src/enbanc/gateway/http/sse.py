@@ -6,13 +6,14 @@ import socket
 from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
+import msgspec
 from aiohttp import web
 
+from enbanc.domain.events import Queued
 from enbanc.gateway.context import GATEWAY, while_authorised
 from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.limits.shares import visit
 
-HEARTBEAT = b": waiting\n\n"
 _Event = TypeVar("_Event")
 _NEVER_BLOCKS = 8192
 _LOOKS = 12
@@ -21,6 +22,11 @@ _MOST_UNSENT = 32768
 _HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
 _ESCAPES = {end.encode(): b"\\u%04x" % ord(end) for end in "\x85\u2028\u2029"}
 """JSON and the standard allow these inside a line, but httpx and other clients end the line there."""
+
+
+def comment(event: object) -> bytes:
+    """A heartbeat, in place of an event that the client would not understand."""
+    return b": queued %b\n\n" % msgspec.json.encode(event) if isinstance(event, Queued) else b": waiting\n\n"
 
 
 async def send(

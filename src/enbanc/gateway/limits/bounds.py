@@ -10,7 +10,7 @@ from enbanc.gateway.context import GATEWAY
 from enbanc.gateway.limits.metering import metered
 from enbanc.gateway.limits.shares import OverShare, Visit
 
-MOST_REQUESTS = 12_000
+MOST_REQUESTS = 24_000
 """Open at once, streams included."""
 _LARGE = 16_384
 """Bytes. The kernel takes a smaller answer at once, whether or not the client reads."""
@@ -34,6 +34,9 @@ async def share(request: web.Request, handler: Handler) -> web.StreamResponse:
             if (response.content_length or 0) > _LARGE:
                 # Inside her turn, so a user who does not read has few answers in memory.
                 await _send(request, response, gateway.config.slow_reader_s)
+        if isinstance(response, web.Response) and (sending := asyncio.current_task()):
+            # aiohttp keeps an answer until the connection's next has ended, and that is often a stream.
+            sending.add_done_callback(lambda _: setattr(response, "body", None))
         return response
     finally:
         shares.requests -= 1

@@ -179,6 +179,14 @@ class Visit:
         self._held_bytes += size
         share.held_bytes, self._shares.held_bytes = mine, everybodys
 
+    def let_go(self) -> None:
+        """Of its turn and its body."""
+        self.step_aside()
+        if self._share:
+            self._share.held_bytes -= self._held_bytes
+            self._shares.held_bytes -= self._held_bytes
+            self._held_bytes = 0
+
     @contextlib.contextmanager
     def current(self) -> Iterator[None]:
         """Makes this the visit that `visit()` gives, and ends it with the block."""
@@ -186,10 +194,7 @@ class Visit:
         try:
             yield
         finally:
-            self.step_aside()
-            if self._share:
-                self._share.held_bytes -= self._held_bytes
-                self._shares.held_bytes -= self._held_bytes
+            self.let_go()
             _visit.reset(ours)
             lanes.payer.reset(stores)
 

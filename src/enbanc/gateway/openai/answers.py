@@ -24,7 +24,8 @@ class Answer:
     whole_object = chunk_object = "text_completion"
 
     def __init__(self, sessions: list[Session], asked: Choices) -> None:
-        self._sessions = sessions
+        self.sessions = sessions
+        self.streamed = asked.stream
         self._options = asked.stream_options
         self._n = asked.n
         self._counts = [0] * len(sessions)
@@ -35,31 +36,31 @@ class Answer:
 
     def opening(self) -> bytes:
         """The stock client's accumulator breaks unless several choices first appear in order."""
-        several = len(self._sessions) > 1
-        return b"".join(self._chunk(index, "") for index in range(len(self._sessions)) if several)
+        several = len(self.sessions) > 1
+        return b"".join(self._chunk(index, "") for index in range(len(self.sessions)) if several)
 
     def frames(self, indexed: Indexed) -> bytes:
         index, event = indexed
         if not isinstance(event, Commit | Done):
-            return sse.HEARTBEAT
+            return sse.comment(event)
         self._note(index, event)
         return self._chunk(index, event.text) if event.text or index in self._ends else b""
 
     def farewell(self, reason: ApiError) -> bytes:
         """A stream that just stops looks complete to the stock client, so it always gets a last word."""
-        if len(self._ends) < len(self._sessions):
+        if len(self._ends) < len(self.sessions):
             return _frame((self._failure or reason).body)
         usage = self._completion(self.chunk_object, [], self._usage())
         return (_frame(usage) if self._options.include_usage else b"") + b"data: [DONE]\n\n"
 
     async def whole(self, events: AsyncIterator[Indexed]) -> Completion:
         """The answer that is not streamed."""
-        pieces: list[list[str]] = [[] for _ in self._sessions]
+        pieces: list[list[str]] = [[] for _ in self.sessions]
         async for index, event in events:
             if isinstance(event, Commit | Done):
                 self._note(index, event)
                 pieces[index].append(event.text)
-        if len(self._ends) < len(self._sessions):
+        if len(self._ends) < len(self.sessions):
             raise self._failure or draining()
         choices = [self._whole_choice(index, "".join(text)) for index, text in enumerate(pieces)]
         return self._completion(self.whole_object, choices, self._usage())
@@ -68,7 +69,7 @@ class Answer:
         if isinstance(event, Commit):
             self._counts[index] += len(event.tokens)
         elif ended_early(event):  # OpenAI has no finish reason for these ends. Clients do not retry a 410.
-            message = f"session {self._sessions[index].id} ended early: {event.error or event.finish_reason}"
+            message = f"session {self.sessions[index].id} ended early: {event.error or event.finish_reason}"
             self._failure = ApiError(410, event.finish_reason, message)
         else:
             self._ends[index], self._unknown[index] = event.finish_reason, event.unknown_placeholders
@@ -90,16 +91,16 @@ class Answer:
     def _completion(self, kind: str, choices: list[Choice], usage: Usage | UnsetType | None) -> Completion:
         for choice in choices:
             choice.unknown_placeholders = self._unknown.get(choice.index) or UNSET
-            if len(self._sessions) > 1:
-                own = self._sessions[choice.index]
+            if len(self.sessions) > 1:
+                own = self.sessions[choice.index]
                 choice.session, choice.seed = own.id, own.settings.seed
-        first = self._sessions[0]
+        first = self.sessions[0]
         created, seed = int(first.created_at), first.settings.seed
         return Completion(first.id, kind, created, first.roster, seed, first.service_tier, choices, usage)
 
     def _usage(self) -> Usage:
         """A prompt counts once, however many choices it has, and is as cached as the least cached of them."""
-        prompts = [self._sessions[at : at + self._n] for at in range(0, len(self._sessions), self._n)]
+        prompts = [self.sessions[at : at + self._n] for at in range(0, len(self.sessions), self._n)]
         read, written = sum(len(choices[0].prompt) for choices in prompts), sum(self._counts)
         cached = sum(min(session.cached_tokens for session in choices) for choices in prompts)
         return Usage(read, written, read + written, {"cached_tokens": cached})

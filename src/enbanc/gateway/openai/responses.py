@@ -5,6 +5,7 @@ That is what lets any gateway resume a stream after any number.
 """
 
 import re
+from collections.abc import AsyncIterator
 from typing import Literal
 
 import msgspec
@@ -14,7 +15,7 @@ from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import FinishReason, ServiceTier, Session
 from enbanc.domain.text import TextStream
 from enbanc.gateway.http import sse
-from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.openai.running import Indexed, Running
 from enbanc.gateway.openai.shapes import MODEL
 
@@ -155,7 +156,7 @@ class ResponseStream:
         if isinstance(event, Commit):
             return b"".join([self._delta(self._text.feed([token]).text) for token in event.tokens])
         if not isinstance(event, Done):
-            return sse.HEARTBEAT
+            return sse.comment(event)
         held, text = self._delta(event.text) if event.text else b"", "".join(self._said)
         ended = msgspec.structs.replace(
             self._session, count=event.count, finish_reason=event.finish_reason, failure=event.error
@@ -171,6 +172,16 @@ class ResponseStream:
             # OpenAI has no event for a cancellation.
             + self._frame("incomplete" if final.status == "cancelled" else final.status, response=final)
         )
+
+    async def whole(self, events: AsyncIterator[Indexed]) -> Response:
+        """The answer that is not streamed."""
+        async for event in events:
+            self.frames(event)
+        if (final := self.final) is None:
+            raise draining()
+        if (problem := final.error) and (details := final.incomplete_details):
+            raise ApiError(410, details["reason"], f"session {final.id} ended early: {problem['message']}")
+        return final
 
     def farewell(self, reason: ApiError) -> bytes:
         """The stock client raises only if it finds `error`. The event takes no number of its own."""

@@ -5,18 +5,15 @@ from functools import partial
 from aiohttp import web
 
 from enbanc.domain.session import Session
-from enbanc.gateway.context import GATEWAY, ID, asking, caller, fields, while_authorised, whole_number
+from enbanc.gateway.context import GATEWAY, ID, asking, caller, fields, whole_number
 from enbanc.gateway.http import sse
-from enbanc.gateway.http.replies import ApiError, draining, reply
-from enbanc.gateway.masking.revealing import for_streaming
-from enbanc.gateway.openai import conversations, requests, responses
+from enbanc.gateway.http.replies import ApiError, reply
+from enbanc.gateway.openai import conversations, padding, requests, responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.responses import ResponseStream
-from enbanc.gateway.openai.running import following, running
-from enbanc.gateway.openai.shapes import Choices, ModelCard, ModelList
-from enbanc.gateway.reading.sessions import Events
+from enbanc.gateway.openai.running import Running, drop_prompts, following, running, start
+from enbanc.gateway.openai.shapes import ModelCard, ModelList
 from enbanc.gateway.routes import native
-from enbanc.gateway.starting.intake import Ask
 from enbanc.store import User
 
 routes = web.RouteTableDef()
@@ -39,36 +36,31 @@ async def model(request: web.Request) -> web.Response:
 
 @routes.post("/v1/completions")
 async def complete(request: web.Request) -> web.StreamResponse:
-    await caller(request, light=True)
-    with requests.explained(body := await _body(request)):
-        asked, delivery = requests.completion(body)
-        return await _answer(request, Answer, lambda _: asked, delivery)
+    with request.app[GATEWAY].sessions.connection(await caller(request, light=True)):
+        return await _answer(request, await _start_completion(request))
 
 
 @routes.post("/v1/chat/completions")
 async def chat(request: web.Request) -> web.StreamResponse:
-    await caller(request, light=True)
-    with requests.explained(body := await _body(request), "messages", "max_completion_tokens"):
-        delivery = requests.chat(body)
-        return await _answer(request, ChatAnswer, partial(requests.chat_sessions, delivery), delivery)
+    with request.app[GATEWAY].sessions.connection(await caller(request, light=True)):
+        return await _answer(request, await _start_chat(request))
 
 
 @routes.post("/v1/responses")
 async def respond(request: web.Request) -> web.StreamResponse:
-    gateway, user, body = request.app[GATEWAY], await caller(request), await _body(request)
-    with requests.explained(body, "input", "max_output_tokens"):
-        delivery = requests.response(body)
-        ask = partial(
-            requests.response_sessions, delivery, *await conversations.gather(gateway, user, delivery)
-        )
-        if not delivery.background:
-            return await _respond_now(request, ask, stream=delivery.stream)
-        async with asking(request) as asker:
-            [session] = map(for_streaming, await gateway.intake.start_all(asker, ask))
-    if not delivery.stream:
-        return reply(responses.begun(session, background=True))
-    async with gateway.sessions.follow_new(session, resumable=True) as events:
-        return await _stream_resumably(request, session, events, background=True)
+    gateway, user = request.app[GATEWAY], await caller(request)
+    with gateway.sessions.connection(user):
+        sessions, stream, background = await _start_response(request, user)
+        if not background:
+            async with running(request, sessions) as run:
+                return await _respond(request, run, stream=stream, background=False)
+        if not stream:
+            return reply(responses.begun(sessions[0], background=True))
+        async with (
+            gateway.sessions.follow_new(sessions[0], resumable=True) as events,
+            following(gateway, sessions, [events]) as run,
+        ):
+            return await _respond(request, run, background=True)
 
 
 @routes.get(_RESPONSE, allow_head=False)
@@ -78,9 +70,12 @@ async def retrieve(request: web.Request) -> web.StreamResponse:
         return await _as_stored(request, user)
     after = request.query.get("starting_after")
     number = -1 if after is None else whole_number("starting_after", after)
-    session = for_streaming(await gateway.sessions.get(user, request.match_info["id"]))
-    async with gateway.sessions.follow(user, session.id, 0) as events:
-        return await _stream_resumably(request, session, events, number)
+    sessions = [await gateway.sessions.get(user, request.match_info["id"])]
+    async with (
+        gateway.sessions.follow(user, sessions[0].id, 0) as events,
+        following(gateway, sessions, [events]) as run,
+    ):
+        return await _respond(request, run, number)
 
 
 @routes.post(f"{_RESPONSE}/cancel")
@@ -100,42 +95,56 @@ async def _body(request: web.Request) -> requests.Fields:
         raise requests.too_large(error) from None
 
 
-async def _answer(
-    request: web.Request, kind: type[Answer], ask: Ask, delivery: Choices
-) -> web.StreamResponse:
-    async with running(request, ask) as (sessions, events):
-        answer = kind(sessions, delivery)
-        if delivery.stream:
-            return await sse.send(request, events, answer.frames, answer.farewell, answer.opening())
-        async with while_authorised(request):
-            return reply(await answer.whole(events))
+async def _start_completion(request: web.Request) -> Answer:
+    """This and the next two are apart from their handlers, so that the body does not outlive them."""
+    with requests.explained(body := await _body(request)):
+        asked, delivery = requests.completion(body)
+        return Answer(await start(request, lambda _: asked), delivery)
 
 
-async def _respond_now(request: web.Request, ask: Ask, *, stream: bool) -> web.StreamResponse:
+async def _start_chat(request: web.Request) -> Answer:
+    with requests.explained(body := await _body(request), "messages", "max_completion_tokens"):
+        delivery = requests.chat(body)
+        return ChatAnswer(await start(request, partial(requests.chat_sessions, delivery)), delivery)
+
+
+async def _start_response(request: web.Request, user: User) -> tuple[list[Session], bool, bool]:
+    """Also says whether it is streamed, and whether it runs in the background."""
     gateway = request.app[GATEWAY]
-    async with running(request, ask) as run:
-        view = ResponseStream(run, await gateway.catalog.text_stream(run.sessions[0]), background=False)
-        if stream:
-            return await sse.send(request, run.events, view.frames, view.farewell, view.opening())
-        async with while_authorised(request):
-            async for event in run.events:
-                view.frames(event)
-        if view.final is None:
-            raise draining()
-        if (problem := view.final.error) and (details := view.final.incomplete_details):
-            raise ApiError(
-                410, details["reason"], f"session {view.final.id} ended early: {problem['message']}"
-            )
-        return reply(view.final)
+    with requests.explained(body := await _body(request), "input", "max_output_tokens"):
+        delivery = requests.response(body)
+        conversation = await conversations.gather(gateway, user, delivery)
+        ask = partial(requests.response_sessions, delivery, *conversation)
+        if not delivery.background:
+            return await start(request, ask), delivery.stream, False
+        async with asking(request) as asker:
+            return await gateway.intake.start_all(asker, ask), delivery.stream, True
 
 
-async def _stream_resumably(
-    request: web.Request, session: Session, events: Events, after: int = -1, background: bool | None = None
+async def _answer(request: web.Request, answer: Answer) -> web.StreamResponse:
+    async with running(request, answer.sessions) as run:
+        return await _send(request, run, answer, stream=answer.streamed)
+
+
+async def _respond(
+    request: web.Request,
+    run: Running,
+    after: int = -1,
+    *,
+    stream: bool = True,
+    background: bool | None = None,
 ) -> web.StreamResponse:
-    gateway = request.app[GATEWAY]
-    async with following(gateway, [session], [events]) as run:
-        view = ResponseStream(run, await gateway.catalog.text_stream(session), after, background)
+    text = await request.app[GATEWAY].catalog.text_stream(run.sessions[0])
+    return await _send(request, run, ResponseStream(run, text, after, background), stream=stream)
+
+
+async def _send(
+    request: web.Request, run: Running, view: Answer | ResponseStream, *, stream: bool
+) -> web.StreamResponse:
+    drop_prompts(request, run)
+    if stream:
         return await sse.send(request, run.events, view.frames, view.farewell, view.opening())
+    return await padding.send(request, run.events, view.whole)
 
 
 async def _as_stored(request: web.Request, user: User) -> web.Response:

@@ -1,15 +1,18 @@
 """The sessions behind one request, and their events as one stream."""
 
 import asyncio
+import hmac
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from functools import partial
 from typing import NamedTuple
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from enbanc.domain.events import Done
 from enbanc.domain.session import Session
-from enbanc.gateway.context import CALLER, GATEWAY, Gateway, asking
+from enbanc.gateway.context import CALLER, GATEWAY, MAX_BODY, Gateway, asking, bearer, drop_body, upload
 from enbanc.gateway.masking.revealing import for_streaming
 from enbanc.gateway.reading.events import Event
 from enbanc.gateway.reading.sessions import Events
@@ -29,23 +32,51 @@ class Running(NamedTuple):
     """They stop once every session is done, or one has ended early."""
 
 
+async def start(request: web.Request, ask: Ask) -> list[Session]:
+    """Start all the sessions or none, unless they wait already. Enter `running` with them at once."""
+    gateway = request.app[GATEWAY]
+    resent = request.headers.get("X-Stainless-Retry-Count", "0") != "0"  # OpenAI's own clients send it.
+    async with asking(request) as asker:
+        taken = await gateway.takeover.take(await _digest(request), resent=resent)
+        return taken or await gateway.intake.start_all(asker, ask)
+
+
 @asynccontextmanager
-async def running(request: web.Request, ask: Ask) -> AsyncIterator[Running]:
-    """Start all the sessions, or leave none behind. Those still open when the block ends are cancelled."""
-    gateway, user = request.app[GATEWAY], request[CALLER]
-    sessions: list[Session] = []
+async def running(request: web.Request, sessions: list[Session]) -> AsyncIterator[Running]:
+    """Those still open when the block ends are cancelled, unless they are left for another gateway."""
+    gateway, ids = request.app[GATEWAY], [each.id for each in sessions]
     try:
-        async with asking(request) as asker:
-            sessions = [for_streaming(each) for each in await gateway.intake.start_all(asker, ask)]
+        if not gateway.takeover.holds(ids) and any(each.bulk or each.state == "queued" for each in sessions):
+            await gateway.takeover.hold(await _digest(request), ids)
         async with AsyncExitStack() as stack:
             streams = [
                 await stack.enter_async_context(gateway.sessions.follow_new(each)) for each in sessions
             ]
             yield await stack.enter_async_context(following(gateway, sessions, streams))
     finally:
-        for session in sessions:
-            if session.open:
-                gateway.intake.abandon(user, session.id)
+        unfinished = [each.id for each in sessions if each.open]
+        if not gateway.takeover.holds(ids):
+            for name in unfinished:
+                gateway.intake.abandon(partial(gateway.sessions.cancel, request[CALLER], name))
+        elif not (unfinished and gateway.hub.closing):
+            gateway.intake.abandon(partial(gateway.takeover.end, ids))
+
+
+def drop_prompts(request: web.Request, run: Running) -> None:
+    """Thousands of requests may wait for minutes."""
+    run.sessions[:] = map(_light, run.sessions)
+    drop_body(request)
+
+
+def _light(session: Session) -> Session:
+    """An answer needs only the length of the prompt."""
+    return replace(for_streaming(session), prompt=range(len(session.prompt)), prompt_text="", messages=())
+
+
+async def _digest(request: web.Request) -> str:
+    """The store lacks the key, so the digest tells it nothing of the prompt."""
+    content = b"%b %b" % (request.path.encode(), await upload(request, MAX_BODY))
+    return hmac.digest(bearer(request).encode(), content, "sha256").hex()
 
 
 @asynccontextmanager
@@ -62,7 +93,7 @@ async def following(
                     try:
                         async with asyncio.timeout(_USAGE_S):
                             stored = await gateway.store.sessions.get(sessions[index].id)
-                        sessions[index] = for_streaming(stored or sessions[index])
+                        sessions[index] = _light(stored) if stored else sessions[index]
                     except (StoreError, TimeoutError):
                         answering = False
                 yield index, event

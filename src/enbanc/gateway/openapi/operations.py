@@ -76,7 +76,13 @@ GROUPS: dict[str, list[Operation]] = {
             "Follow a session. The events are commit {start, tokens, text}, paused {waiting_for}, "
             "resumed, and done {finish_reason, count, text}.",
             media=_EVENTS,
-            query={"after": ("integer", "The output token to start from. By default 0.")},
+            query={
+                "after": ("integer", "The output token to start from. By default 0."),
+                "queued": (
+                    "integer",
+                    "1 adds the event queued {place, wait_s}, every few seconds of a wait.",
+                ),
+            },
             headers={"Last-Event-ID": ("integer", "The same as `after`, which it overrules.")},
         ),
         Operation(f"GET {_SESSION}/provenance", "See which servers produced each token.", views.Provenance),

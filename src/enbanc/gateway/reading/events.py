@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import AsyncGenerator, Callable
 
-from enbanc.domain.events import Commit, Done, Paused, Resumed
+from enbanc.domain.events import Commit, Done, Paused, Queued, Resumed
 from enbanc.domain.text import TextStream
 from enbanc.gateway.http.replies import store_damaged
 from enbanc.gateway.masking.revealing import RevealedStream
@@ -17,13 +17,15 @@ _MOST_TOKENS = 1024
 """In one event, so that a backlog makes no line too long for a client's buffer."""
 _STATUS_LAG_S = 0.5
 """Tokens can show that a firm is back before its coordinator's status does."""
+_QUIET_S = 1.5
+"""A session that has had no token for this long may be in the queue."""
 
 
 class Heartbeat:
     """There has been nothing to say for a while."""
 
 
-Event = Commit | Paused | Resumed | Done | Heartbeat
+Event = Commit | Paused | Resumed | Queued | Done | Heartbeat
 
 
 async def events(
@@ -35,6 +37,9 @@ async def events(
     after: int,
     heartbeat_s: float,
     leave: Callable[[], bool],
+    place: Callable[[], Queued | None],
+    *,
+    queued: bool,
 ) -> AsyncGenerator[Event, None]:
     """The session from output token `after` to its end, or until it is time to `leave`.
 
@@ -42,6 +47,7 @@ async def events(
     """
     said: list[str] = []
     spoke_at, resumed_at = time.monotonic(), -math.inf
+    place_at = spoke_at + _QUIET_S * (not queued)
     while not leave():
         if text.count < after:
             text.feed(tail.tokens[text.count : after])
@@ -55,6 +61,7 @@ async def events(
             yield Resumed()
         elif fresh:
             taken, released = text.feed(fresh)
+            place_at = time.monotonic() + _QUIET_S
             yield Commit(start, fresh[:taken], released)
         elif finish_reason:
             unknown = text.unknown_placeholders() if isinstance(text, RevealedStream) else []
@@ -65,10 +72,19 @@ async def events(
         elif waiting and waiting != said and _is_current(waiting, feeds, time.monotonic() - resumed_at):
             said = waiting
             yield Paused(waiting)
-        elif time.monotonic() - spoke_at >= heartbeat_s:
+        elif (now := time.monotonic()) >= place_at:
+            found = place()
+            place_at = now + (heartbeat_s if found else _QUIET_S)
+            if not found:
+                continue
+            yield found
+        elif now - spoke_at >= heartbeat_s:
             yield Heartbeat()
         else:
-            await (_wait(tail, resumed_at + _STATUS_LAG_S) if waiting and waiting != said else tail.wait())
+            if waiting and waiting != said:
+                await _wait(tail, resumed_at + _STATUS_LAG_S)
+            else:
+                await tail.wait(min(place_at, spoke_at + heartbeat_s))
             continue
         spoke_at = time.monotonic()
 

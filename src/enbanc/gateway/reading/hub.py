@@ -5,8 +5,10 @@ the two into one gapless list for each session, and its readers hold only a posi
 """
 
 import asyncio
+import math
+import time
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import NoReturn
 
@@ -34,6 +36,8 @@ class Tail:
         self.readers = 0
         self.quiet = False
         """Whether nothing has arrived since the last sweep."""
+        self.due = math.inf
+        """When a reader wants to be woken, to the nearest sweep, even if nothing has changed."""
         self._early: dict[int, Sequence[int]] = {}
         self._changed = asyncio.Event()
 
@@ -59,9 +63,11 @@ class Tail:
             self.finish_reason, self.failure = transcript.session.finish_reason, transcript.session.failure
 
     def wake(self) -> None:
+        self.due = math.inf
         self._changed.set()
 
-    async def wait(self) -> None:
+    async def wait(self, until: float = math.inf) -> None:
+        self.due = min(self.due, until)
         self._changed.clear()
         await self._changed.wait()
 
@@ -120,13 +126,20 @@ class Hub:
         for tail in self._tails.values():
             tail.wake()
 
-    async def sweep(self) -> NoReturn:
-        """Doubt the sessions that have gone quiet: some ends and commits are announced by nobody."""
+    async def sweep(self, queue: Callable[[], Container[str]]) -> NoReturn:
+        """Doubt the sessions that have gone quiet: some ends and commits are announced by nobody.
+
+        Those in the `queue` are spared, since admission follows that in the store already.
+        """
         while True:
             await asyncio.sleep(SWEEP_S)
-            self.check(session for session, tail in self._tails.items() if tail.quiet)
+            if quiet := [session for session, tail in self._tails.items() if tail.quiet]:
+                queued = queue()
+                self.check(quiet := [session for session in quiet if session not in queued])
+                self.wake(quiet)
+            now = time.monotonic()
             for tail in self._tails.values():
-                if tail.quiet:
+                if tail.due <= now:
                     tail.wake()
                 tail.quiet = True
 

@@ -1,32 +1,44 @@
 """What can be done with a session that exists, apart from how any route spells it."""
 
+import math
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import aclosing, asynccontextmanager
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from contextlib import aclosing, asynccontextmanager, contextmanager
+from functools import partial
 
 from enbanc.config import GatewayConfig
+from enbanc.domain.events import Queued
 from enbanc.domain.request import RequestError
 from enbanc.domain.session import Session, Transcript
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.http.replies import ApiError, no_such_session
+from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.events import Event, events
 from enbanc.gateway.reading.hub import Hub, Tail
 from enbanc.store import Store, User
 
 Events = AsyncGenerator[Event, None]
+MOST_STREAMS_PER_USER = 4000
 
 
 class SessionService:
     def __init__(
-        self, config: GatewayConfig, store: Store, catalog: Catalog, hub: Hub, coordinators: Coordinators
+        self,
+        config: GatewayConfig,
+        store: Store,
+        catalog: Catalog,
+        hub: Hub,
+        coordinators: Coordinators,
+        admission: Admission,
     ) -> None:
         self._config = config
         self._store = store
         self._catalog = catalog
         self._hub = hub
         self._coordinators = coordinators
+        self._admission = admission
         self._feeds = coordinators.feeds
         self._streams: Counter[str] = Counter()
 
@@ -41,6 +53,28 @@ class SessionService:
         if transcript is None or transcript.session.user != user.id:
             raise no_such_session()
         return transcript
+
+    def place(self, session_id: str) -> Queued | None:
+        """Those whose prompts the firms have yet to read are the head of the queue."""
+        if position := self._admission.position(session_id):
+            unread = sum(len(status.queue) for status in self._feeds.live.values())
+            return Queued(unread + position.place, math.ceil(position.wait_s))
+        place = self._feeds.place(session_id)
+        return Queued(place, None) if place else None
+
+    def queued(self) -> set[str]:
+        return {each.id for each in self._admission.gate.waiters.sessions.values()}
+
+    @contextmanager
+    def connection(self, user: User) -> Iterator[None]:
+        """Counts one that may stay open for long, so that no user can take all of the gateway's."""
+        if self._streams[user.id] >= MOST_STREAMS_PER_USER:
+            raise ApiError(429, "too_many_streams", "close some of your streams first", retry_after=5)
+        self._streams[user.id] += 1
+        try:
+            yield
+        finally:
+            self._streams[user.id] -= 1
 
     async def is_masked(self, user: User, session_id: str) -> bool:
         """False too if it is missing or is someone else's."""
@@ -66,21 +100,16 @@ class SessionService:
     @asynccontextmanager
     async def follow(self, user: User, session_id: str, after: int) -> AsyncIterator[Events]:
         """The session's events, for a client that can resume. Every refusal comes on entering."""
-        if self._streams[user.id] >= self._config.max_sessions:
-            raise ApiError(429, "too_many_streams", "close some of your streams first", retry_after=5)
-        with self._hub.follow(session_id) as tail:
-            self._streams[user.id] += 1
-            try:
-                async with aclosing(await self._resume(user, session_id, tail, after)) as stream:
-                    yield stream
-            finally:
-                self._streams[user.id] -= 1
+        with self.connection(user), self._hub.follow(session_id) as tail:
+            async with aclosing(await self._resume(user, session_id, tail, after)) as stream:
+                yield stream
 
     @asynccontextmanager
     async def follow_new(self, session: Session, *, resumable: bool = False) -> AsyncIterator[Events]:
         """The events of a session that this request started. The hub fetches any that it missed."""
         with self._hub.follow(session.id) as tail:
             async with aclosing(await self._events(session, tail, 0, resumable=resumable)) as stream:
+                del session  # and its prompt
                 yield stream
 
     async def _resume(self, user: User, session_id: str, tail: Tail, after: int) -> Events:
@@ -109,7 +138,9 @@ class SessionService:
             return self._hub.closing
 
         return events(
-            session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave
+            *(session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave),
+            partial(self.place, session.id),
+            queued=session.state == "queued",
         )
 
     def closed(self, session_id: str, *, deleted: bool = False) -> None:

@@ -1,6 +1,6 @@
 """Prometheus metrics: the gateway's own, and those that coordinators report on their feeds."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -9,9 +9,17 @@ from prometheus_client.registry import Collector
 from enbanc.gateway.limits.shares import Shares
 from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.hub import Hub
+from enbanc.gateway.status.gauges import Gauges
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
 
+_SESSION_GAUGES = {
+    "paused": ("sessions_paused", "Sessions that wait for a firm."),
+    "queued": ("queued", "Sessions in the queue, over all gateways."),
+    "held_back": ("queued_bulk", "Those of them that wait behind all others."),
+    "queued_tokens": ("queued_tokens", "The tokens of their prompts that the firms have yet to read."),
+    "wait_s": ("queue_wait_seconds", "What a lawyer at the end of the queue can expect."),
+}
 _LINK_TOTALS = {
     "bytes_in": ("bytes_in", "Bytes from the server."),
     "answers": ("answers", "Answers from the server."),
@@ -48,7 +56,7 @@ class Metrics(Collector):
         )
         self.start_seconds = Histogram(
             "enbanc_start_seconds",
-            "From a request to its durable session, queueing included.",
+            "From a request to its durable session.",
             buckets=(0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30),
             registry=self.registry,
         )
@@ -63,9 +71,9 @@ class Metrics(Collector):
             "Times that a stream was caught up from the store.",
             self._hub.store_reads,
         )
-        yield GaugeMetricFamily(
-            "enbanc_queued", "Sessions in the queue, over all gateways.", self._admission.gate.waiting
-        )
+        gauges = Gauges.of(statuses, self._admission.gate)
+        for field, (name, meaning) in _SESSION_GAUGES.items():
+            yield GaugeMetricFamily(f"enbanc_{name}", meaning, getattr(gauges, field))
         yield CounterMetricFamily(
             "enbanc_held_back_seconds",
             "Time that users over their share have waited.",
@@ -79,21 +87,11 @@ class Metrics(Collector):
         yield _certificates(statuses, {name: expiry() for name, expiry in self.expiries.items()})
 
 
-def paused(statuses: Iterable[Status]) -> int:
-    """The sessions of rosters that lack a firm, and those paused for a reason of their own."""
-    total = 0
-    for status in statuses:
-        lacking = sum(count for roster, count in status.rosters.items() if status.silent.get(roster))
-        total += min(status.sessions, lacking + len(status.paused))
-    return total
-
-
 def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
     sessions = GaugeMetricFamily("enbanc_sessions", "Open sessions.", labels=["coordinator"])
     for status in statuses:
         sessions.add_metric([status.coordinator], status.sessions)
     yield sessions
-    yield GaugeMetricFamily("enbanc_sessions_paused", "Sessions that wait for a firm.", paused(statuses))
     lag = GaugeMetricFamily("enbanc_lag_seconds", "How long work waits for the loop.", labels=["coordinator"])
     moved = CounterMetricFamily(
         "enbanc_sessions_moved",

@@ -1,10 +1,12 @@
 """The routes that a user's own sessions are started, read and ended by."""
 
+from functools import partial
+
 import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from enbanc.domain.events import Commit
+from enbanc.domain.events import Commit, Queued
 from enbanc.domain.request import RequestError, SessionRequest
 from enbanc.domain.session import Transcript
 from enbanc.gateway.cluster.outage import outwait
@@ -78,8 +80,9 @@ async def stream(request: web.Request) -> web.StreamResponse:
     # A browser reconnects to its first URL, so the header is the later word.
     if last_event := request.headers.get("Last-Event-ID"):
         after = whole_number("Last-Event-ID", last_event)
+    told = bool(whole_number("queued", request.query.get("queued", "0"), most=1))
     async with gateway.sessions.follow(user, request.match_info["id"], after) as events:
-        return await sse.send(request, events, _frame)
+        return await sse.send(request, events, partial(_frame, queued=told))
 
 
 @routes.get(f"{_SESSION}/provenance")
@@ -127,16 +130,13 @@ async def me(request: web.Request) -> web.Response:
 async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:
     waiting_for = gateway.coordinators.waiting_for(transcript.session)
     text = await gateway.sessions.text(transcript)
-    position = (
-        gateway.admission.position(transcript.session.id) if transcript.session.state == "queued" else None
-    )
-    place = position.place if position else gateway.coordinators.place(transcript.session)
+    place = gateway.sessions.place(transcript.session.id) if transcript.session.open else None
     return views.session_view(transcript.session, waiting_for, place, transcript.tokens, text)
 
 
-def _frame(event: Event) -> bytes:
+def _frame(event: Event, *, queued: bool) -> bytes:
     if isinstance(event, Commit):
         return b"id: %d\nevent: commit\ndata: %b\n\n" % (event.start + len(event.tokens), _encode(event))
-    if isinstance(event, Heartbeat):
-        return sse.HEARTBEAT
+    if isinstance(event, Heartbeat) or (isinstance(event, Queued) and not queued):
+        return sse.comment(event)
     return b"event: %b\ndata: %b\n\n" % (type(event).__name__.lower().encode(), _encode(event))

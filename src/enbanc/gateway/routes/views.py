@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from enbanc.domain.events import Queued
 from enbanc.domain.layouts import own_words
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
@@ -54,7 +55,9 @@ class SessionView(Overview, kw_only=True):
     """A session with its committed output and every setting that it uses."""
 
     place: int | None
-    """In the queue of sessions whose prompts the firms have yet to read, from 1. Otherwise null."""
+    """In the queue, from 1. Null if it does not wait."""
+    wait_s: int | None
+    """The expected seconds until it starts. Null once it only waits for the firms to read its prompt."""
     prompt: str
     messages: tuple[Turn, ...]
     masking: Masking | None
@@ -137,11 +140,12 @@ def _carried_placeholders(session: Session) -> list[str]:
 
 
 def session_view(
-    session: Session, waiting_for: list[str], place: int | None, tokens: list[int], text: str
+    session: Session, waiting_for: list[str], queued: Queued | None, tokens: list[int], text: str
 ) -> SessionView:
     return SessionView(
         **_overview(session, waiting_for),
-        place=place,
+        place=queued.place if queued else None,
+        wait_s=queued.wait_s if queued else None,
         prompt=session.prompt_text,
         messages=session.messages,
         masking=session.masking,

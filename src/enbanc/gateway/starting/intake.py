@@ -113,9 +113,9 @@ class Intake:
         draft = await self._drafts.draw_up(user, dated(request), await self._catalog.current(), context)
         return previews.of((await draft.finish())[0], context.read.version)
 
-    def abandon(self, user: User, session_id: str) -> None:
-        """Cancel a session soon, whatever becomes of the request that asks."""
-        self._errand(outwait(lambda: self._sessions.cancel(user, session_id), math.inf))
+    def abandon(self, cancel: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Cancel sessions soon, whatever becomes of the request that asks."""
+        self._errand(outwait(cancel, math.inf))
 
     async def close(self, patience_s: float) -> None:
         """Nobody else knows of the errands, so they get that long to outlast an outage."""

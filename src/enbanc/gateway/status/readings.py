@@ -3,36 +3,14 @@
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from msgspec.structs import asdict
 
 from enbanc.domain.health import Point
-from enbanc.gateway.routes.metrics import paused
+from enbanc.gateway.status.gauges import Gauges
 from enbanc.wire.feed import Status
 
 _SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"
-
-
-class Gauges(NamedTuple):
-    """The fields of a `Point` that describe one moment."""
-
-    sessions: int = 0
-    paused: int = 0
-    queued: int = 0
-    queued_tokens: int = 0
-    held_back: int = 0
-
-    @classmethod
-    def of(cls, statuses: Sequence[Status]) -> "Gauges":
-        queue = [queued for status in statuses for queued in status.queue.values()]
-        return cls(
-            sessions=sum(status.sessions for status in statuses),
-            paused=paused(statuses),
-            queued=len(queue),
-            queued_tokens=sum(queued.tokens for queued in queue),
-            held_back=sum(queued.held_back for queued in queue),
-        )
 
 
 @dataclass
@@ -74,8 +52,8 @@ class Readings:
         self.intervals: deque[Interval] = deque(maxlen=keep)
         self._totals: dict[tuple[object, ...], Mapping[str, int]] = {}
 
-    def take(self, statuses: Sequence[Status], at: float, seconds: float) -> None:
-        interval = Interval(at, seconds, Gauges.of(statuses))
+    def take(self, statuses: Sequence[Status], gauges: Gauges, at: float, seconds: float) -> None:
+        interval = Interval(at, seconds, gauges)
         before, self._totals = self._totals, {}
 
         def count(into: Counter[str], totals: Mapping[str, int], *source: object) -> None:

@@ -7,8 +7,9 @@ import msgspec
 from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
 from enbanc.gateway.status.certificates import warnings
+from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.pace import pace
-from enbanc.gateway.status.readings import Gauges, Interval, merge
+from enbanc.gateway.status.readings import Interval, merge
 from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
 from enbanc.wire.frames import VERSION
@@ -22,6 +23,7 @@ def report(
     statuses: Sequence[Status],
     expected: Servers,
     intervals: Sequence[Interval],
+    gauges: Gauges,
     now: float,
 ) -> Report:
     recent = merge(intervals[-_RECENT:])
@@ -45,7 +47,7 @@ def report(
         problems=list(_problems(roster, statuses, firms, now)),
         window_s=recent.seconds,
         pace=pace(recent.delays, seated),
-        recent=msgspec.structs.replace(recent.point(), at=now, **Gauges.of(statuses)._asdict()),
+        recent=msgspec.structs.replace(recent.point(), at=now, **gauges._asdict()),
         history=[interval.point() for interval in intervals],
         firms=firms,
         coordinators=coordinators,

@@ -15,6 +15,7 @@ from enbanc.gateway.context import GATEWAY, Gateway, require_admin, whole_number
 from enbanc.gateway.http.replies import ApiError, reply
 from enbanc.gateway.routes.views import Deleted
 from enbanc.gateway.status import certificates, servers
+from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import other_versions, report
 from enbanc.gateway.status.store import StoreWatch
@@ -50,7 +51,8 @@ async def status(request: web.Request) -> web.Response:
     except (TimeoutError, Unavailable):
         causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
         raise ApiError(503, "store_unavailable", causes, retry_after=5) from None
-    found = report(roster, statuses, expected, list(request.app[_READINGS].intervals), time.time())
+    gauges = Gauges.of(statuses, gateway.admission.gate)
+    found = report(roster, statuses, expected, list(request.app[_READINGS].intervals), gauges, time.time())
     stranded = sorted({name for each in statuses for name in each.stranded})
     problems = [f"{name} cannot reach the store, and sends its clients elsewhere." for name in stranded]
     problems += [
@@ -102,7 +104,9 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
         while True:
             started = time.monotonic()
             await asyncio.sleep(_EVERY_S)
-            readings.take(app[GATEWAY].coordinators.feeds.statuses, time.time(), time.monotonic() - started)
+            statuses = app[GATEWAY].coordinators.feeds.statuses
+            gauges = Gauges.of(statuses, app[GATEWAY].admission.gate)
+            readings.take(statuses, gauges, time.time(), time.monotonic() - started)
 
     async def note_servers() -> NoReturn:
         while True:

@@ -42,7 +42,7 @@ _ROWS_AT_ONCE = 2000
 _BYTES_AT_ONCE = 500_000
 """A write has 15 s, so this much gets through a link of 1 Mbit/s with time to spare."""
 _OUTSIDE_DIRECTORY = (
-    *("live", "pages", "sessions", "coordinators", "uptime"),
+    *("live", "pages", "sessions", "coordinators", "uptime", "gateways", "waiting_requests"),
     *("search_words", "search_blocks", "inventory"),
 )
 _GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")

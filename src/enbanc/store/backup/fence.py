@@ -29,7 +29,7 @@ from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.database import SqliteDatabase, snapshot
 
 FILLING_LOCK = "filling"
-_UNFENCED = {"coordinators", "uptime", "migrations", "sqlite_sequence"}
+_UNFENCED = {"coordinators", "gateways", "waiting_requests", "uptime", "migrations", "sqlite_sequence"}
 
 
 @contextlib.asynccontextmanager

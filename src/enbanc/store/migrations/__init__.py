@@ -22,6 +22,7 @@ from enbanc.store.migrations import (
     strokes,
     terms,
     undeleting,
+    waiting_requests,
 )
 
 MIGRATIONS: Sequence[Migration] = (
@@ -31,6 +32,14 @@ MIGRATIONS: Sequence[Migration] = (
     terms.STEPS,
     prefix_cache.STEPS,
     (*installation.STEPS, *choices.STEPS, *strokes.STEPS),
-    (*scopes.STEPS, *batches.STEPS, *inventory.STEPS, *checksums.STEPS, *queue.STEPS, *undeleting.STEPS),
+    (
+        *scopes.STEPS,
+        *batches.STEPS,
+        *inventory.STEPS,
+        *checksums.STEPS,
+        *queue.STEPS,
+        *undeleting.STEPS,
+        *waiting_requests.STEPS,
+    ),
     # The next one goes above this line.
 )

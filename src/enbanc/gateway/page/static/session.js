@@ -1,14 +1,13 @@
 // Loading, following and stopping a session, for any view that shows one.
 
 import { ALWAYS, persist, sessionPath, sleep } from "./api.js";
-import { listed, say } from "./dom.js";
+import { counted, listed, number, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { retrying } from "./refusals.js";
 import { follow, ifStreamIsFree } from "./stream.js";
 
-/** A draft that has had no word for this long may be in the queue. */
-const QUIET_MS = 1500;
 const POLL_MS = 500;
+const QUEUED_POLL_MS = 3000;
 const UNSTOPPED = "There is no answer yet, so it may be that the draft is still being written. Trying again…";
 const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
 const NOTHING_ADDED =
@@ -39,25 +38,20 @@ export async function watch(api, session, signal, onChange) {
     Object.assign(session, { lost: false, text: session.text + text }, changes);
     onChange(text);
   };
-  change({ place: null });
+  change(session.state === "queued" ? {} : { place: null });
   if (session.finish_reason) return;
   const running = () => change({ state: "running", waiting_for: [] });
-  const ended = new AbortController();
-  watchPlace(api, session, AbortSignal.any([signal, ended.signal]), change);
   const on = {
     connected: running,
     resumed: running,
+    queued: ({ place, wait_s }) => change({ place, wait_s }),
     paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
     lost: () => change({ lost: true }),
     commit: ({ start, tokens, text }) => change({ count: start + tokens.length, place: null }, text),
   };
   const stream = () => follow(api, session.id, session.count, signal, on);
   let ending = null;
-  try {
-    while (!ending) ending = (await ifStreamIsFree(stream)) ?? (await poll(api, session, signal, change));
-  } finally {
-    ended.abort();
-  }
+  while (!ending) ending = (await ifStreamIsFree(stream)) ?? (await poll(api, session, signal, change));
   const { text, finish_reason, error, unknown_placeholders = [] } = ending;
   // Deleting a session ends its stream just as stopping it does.
   if (finish_reason === "cancelled") await persist(() => api.read(sessionPath(session.id), { signal }), signal);
@@ -66,30 +60,15 @@ export async function watch(api, session, signal, onChange) {
 
 /** Catch up once without a stream. Returns what the stream's `done` event would, if the session has ended. */
 async function poll(api, session, signal, change) {
-  await sleep(POLL_MS);
+  await sleep(session.place && session.wait_s ? QUEUED_POLL_MS : POLL_MS);
   const ask = () => api.read(sessionPath(session.id), { signal });
   const now = await persist(ask, signal, () => change({ lost: true }));
-  const { state, waiting_for, place, count, text, finish_reason } = now;
+  const { state, waiting_for, place, wait_s, count, text, finish_reason } = now;
   signal.throwIfAborted();
   const added = text.slice(session.text.length);
   if (finish_reason) return { ...now, text: added };
-  if (count >= session.count) change({ state, waiting_for, place, count }, added);
+  if (count >= session.count) change({ state, waiting_for, place, wait_s, count }, added);
   return null;
-}
-
-/** While no words come, ask for the session's place in the queue. Any trouble is for the stream to report. */
-async function watchPlace(api, session, signal, change) {
-  while (!signal.aborted) {
-    const { count } = session;
-    try {
-      await sleep(QUIET_MS);
-      if (session.count !== count || session.lost || session.waiting_for.length) continue;
-      const { place } = await api.read(sessionPath(session.id), { signal });
-      if (!signal.aborted && session.count === count && place !== session.place) change({ place });
-    } catch {
-      continue;
-    }
-  }
 }
 
 /** Keeps trying wherever she goes. Until `signal` aborts, `box` says that the draft may go on meanwhile. */
@@ -100,14 +79,23 @@ export async function stop(api, session, signal, box) {
   tell("");
 }
 
+function estimate(seconds) {
+  if (!seconds || seconds < 10) return "shortly";
+  if (seconds < 55) return `in about ${10 * Math.round(seconds / 10)} seconds`;
+  return `in about ${counted(Math.round(seconds / 60), "minute")}`;
+}
+
 /** The message and tone that explain the session's state, if it needs any. */
-export function notice({ lost, waiting_for, place, finish_reason, error, text }) {
+export function notice({ lost, waiting_for, place, wait_s, finish_reason, error, text }) {
   if (lost) return [RECONNECTING, "wait"];
   if (waiting_for.length) {
     const why = "Every word needs every firm's model. Drafting will resume by itself.";
     return [`Paused: waiting for ${listed(waiting_for)}. ${why}`, "wait"];
   }
-  if (place) return [`The service is busy. This draft is number ${place} in the queue, and will go on by itself.`, "wait"];
+  if (place) {
+    const when = `and should start ${estimate(wait_s)}. It keeps its place if you close this page.`;
+    return [`The service is busy. This draft is number ${number(place)} in the queue, ${when}`, "wait"];
+  }
   if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
   const [message, tone] = ENDINGS[finish_reason] ?? [];
   return [error ? `${message} The reason: ${error}` : message, tone];

@@ -13,6 +13,8 @@ const FIGURES = [
   ["sessions", "Open sessions", number],
   ["paused", "Paused sessions", number],
   ["queued", "Queued sessions", number],
+  ["held_back", "Queued as bulk work", number],
+  ["wait_s", "Expected wait", (seconds) => `${number(seconds)} s`],
   ["queued_tokens", "Queued prompt tokens", number],
   ["tokens_per_s", "Tokens a second", number],
   ["acceptance", "Draft acceptance", percent],

@@ -18,7 +18,7 @@ export async function ifStreamIsFree(stream) {
 }
 
 /**
- * Call `on.commit`, `on.paused` and `on.resumed` from output token `after` on, and return the `done` event.
+ * Call `on.commit`, `on.queued`, `on.paused` and `on.resumed` from output token `after` on, and return the `done` event.
  * `on.lost` and `on.connected` tell of the connection.
  */
 export function follow(api, id, after, signal, on) {
@@ -31,7 +31,7 @@ export function follow(api, id, after, signal, on) {
     };
     heard();
     try {
-      const path = sessionPath(id, `/stream?after=${after}`);
+      const path = sessionPath(id, `/stream?after=${after}&queued=1`);
       const response = await api.open(path, { signal: AbortSignal.any([signal, silence.signal]) });
       on.connected();
       for await (const { name, data } of events(response, heard)) {

@@ -1,0 +1,57 @@
+"""Keeps a request alive that is not streamed, with white space before its JSON."""
+
+import contextlib
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+
+from enbanc.domain.events import Done, Queued
+from enbanc.gateway.context import GATEWAY, while_authorised
+from enbanc.gateway.http.replies import ApiError, reply
+from enbanc.gateway.openai.running import Indexed
+
+SILENCE_S = 45.0
+"""Proxies give up after 60 s."""
+_HEADERS = {"Content-Type": "application/json", "X-Accel-Buffering": "no"}
+
+
+async def send(
+    request: web.Request,
+    events: AsyncIterator[Indexed],
+    whole: Callable[[AsyncIterator[Indexed]], Awaitable[object]],
+) -> web.StreamResponse:
+    """Padding fixes the status at 200, so it begins only once the request has queued or is old.
+
+    After that, an error that the client should meet by sending the request again breaks the connection.
+    """
+    padded, every_s = web.StreamResponse(headers=_HEADERS), request.app[GATEWAY].config.heartbeat_s / 5
+
+    async def padding() -> AsyncGenerator[Indexed, None]:
+        wrote_at, gap_s = time.monotonic(), SILENCE_S
+        async for index, event in events:
+            yield index, event
+            if isinstance(event, Queued):
+                gap_s = every_s
+            if time.monotonic() - wrote_at >= gap_s and not isinstance(event, Done):
+                await padded.prepare(request)
+                await padded.write(b"\n")
+                wrote_at, gap_s = time.monotonic(), every_s
+
+    try:
+        async with while_authorised(request), contextlib.aclosing(padding()) as paced:
+            body = await whole(paced)
+    except (ApiError, ConnectionError) as error:
+        if isinstance(error, ApiError) and not padded.prepared:
+            raise
+        if not (isinstance(error, ApiError) and error.status == 410):
+            if request.transport:
+                request.transport.abort()
+            return padded
+        body = error.body
+    if not padded.prepared:
+        return reply(body)
+    with contextlib.suppress(ConnectionError):
+        await padded.write_eof(msgspec.json.encode(body))
+    return padded
