@@ -1,5 +1,6 @@
 """Keeps a request alive that is not streamed, with white space before its JSON."""
 
+import asyncio
 import contextlib
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
@@ -26,7 +27,8 @@ async def send(
 
     After that, an error that the client should meet by sending the request again breaks the connection.
     """
-    padded, every_s = web.StreamResponse(headers=_HEADERS), request.app[GATEWAY].config.heartbeat_s / 5
+    config = request.app[GATEWAY].config
+    padded, every_s = web.StreamResponse(headers=_HEADERS), config.heartbeat_s / 5
 
     async def padding() -> AsyncGenerator[Indexed, None]:
         wrote_at, gap_s = time.monotonic(), SILENCE_S
@@ -40,18 +42,22 @@ async def send(
                 wrote_at, gap_s = time.monotonic(), every_s
 
     try:
-        async with while_authorised(request), contextlib.aclosing(padding()) as paced:
-            body = await whole(paced)
-    except (ApiError, ConnectionError) as error:
-        if isinstance(error, ApiError) and not padded.prepared:
+        try:
+            async with while_authorised(request), contextlib.aclosing(padding()) as paced:
+                body = await whole(paced)
+        except ApiError as error:
+            if not (padded.prepared and error.status == 410):
+                raise
+            body = error.body
+        if not padded.prepared:
+            return reply(body)
+        async with asyncio.timeout(config.slow_reader_s):
+            await padded.write_eof(msgspec.json.encode(body))
+    except Exception as error:
+        if not padded.prepared:
             raise
-        if not (isinstance(error, ApiError) and error.status == 410):
-            if request.transport:
-                request.transport.abort()
-            return padded
-        body = error.body
-    if not padded.prepared:
-        return reply(body)
-    with contextlib.suppress(ConnectionError):
-        await padded.write_eof(msgspec.json.encode(body))
+        if request.transport:
+            request.transport.abort()
+        if not isinstance(error, ApiError | ConnectionError | TimeoutError):
+            raise
     return padded
