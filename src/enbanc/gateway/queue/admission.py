@@ -60,9 +60,6 @@ class Admission:
         newcomer = self._newcomers.get(session)
         return self.gate.position(session) or (newcomer.position if newcomer else None)
 
-    def bulk_waiting(self, user: str) -> int:
-        return self.gate.company(_asking(user, "", Tier.BULK))[0]
-
     @property
     def is_full(self) -> bool:
         """Whether even a lawyer with the first turn would be refused."""

@@ -67,6 +67,8 @@ class _Band:
     unread: int = 0
     prompts: int = 0
     """What the firms have yet to read of them, and that with what they have read."""
+    writing: int = 0
+    """How many of them have had a token."""
     started: int = 0
     """How many of the line have been told to start."""
     newcomers: Counter[str] = field(default_factory=Counter)
@@ -80,6 +82,7 @@ class _Band:
         self.running.append(session)
         self.unread += session.unread * (not session.count)
         self.prompts += session.unread
+        self.writing += session.count > 0
 
 
 class Gate:
@@ -245,6 +248,7 @@ class Gate:
             band.add(session)
             self._owned += 1
         band.started = len(start)
+        self._before.update((each.id, each) for each in start)
         self.waiters.discard(start)
         return start
 
@@ -265,7 +269,8 @@ class Gate:
             reading = band.prompts * forecast.token_s * aim / forecast.length
         else:
             reading = forecast.reading(band.unread + min(session.unread, forecast.tokens_in(_MOST_OWN)))
-        return (sessions + 1) * aim <= forecast.output * (1 - reading)
+        lasting = min(forecast.length / aim, 1)  # One that ends within a second takes only part of a place.
+        return (band.writing + lasting * (sessions + 1 - band.writing)) * aim <= forecast.output * (1 - reading)
 
     def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
         """Behind so many of the band's line, and so many newcomers."""
