@@ -65,6 +65,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     chores: list[Callable[[], Awaitable[object]]] = [
         gateway.coordinators.discover,
         gateway.coordinators.beat,
+        gateway.coordinators.bunching.run,
         gateway.coordinators.affinities.follow,
         partial(gateway.hub.sweep, gateway.sessions.queued),
         gateway.hub.repair,

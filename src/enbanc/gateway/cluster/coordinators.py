@@ -14,6 +14,7 @@ from enbanc.gateway.cluster.affinities import Affinities
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.isolation import BEAT_S, Isolation
 from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.reading.bunching import Bunching
 from enbanc.gateway.reading.hub import Hub
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.standing import Cap, ServerId, Standings
@@ -29,7 +30,8 @@ _RESTART_S = 10.0
 class Coordinators:
     def __init__(self, store: Store, catalog: Catalog, hub: Hub, config: GatewayConfig) -> None:
         credentials = Credentials(config.identity, Role.GATEWAY) if config.identity else None
-        self.feeds = Feeds(hub.on_commits, self._on_status, hub.check_all, credentials)
+        self.bunching = Bunching(hub.on_commits)
+        self.feeds = Feeds(self.bunching.on_commits, self._on_status, hub.check_all, credentials)
         self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
         self.affinities = Affinities(store, catalog)
         self._store = store

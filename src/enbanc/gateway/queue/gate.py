@@ -270,7 +270,9 @@ class Gate:
         else:
             reading = forecast.reading(band.unread + min(session.unread, forecast.tokens_in(_MOST_OWN)))
         lasting = min(forecast.length / aim, 1)  # One that ends within a second takes only part of a place.
-        return (band.writing + lasting * (sessions + 1 - band.writing)) * aim <= forecast.output * (1 - reading)
+        return (band.writing + lasting * (sessions + 1 - band.writing)) * aim <= forecast.output * (
+            1 - reading
+        )
 
     def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
         """Behind so many of the band's line, and so many newcomers."""
