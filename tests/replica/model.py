@@ -121,6 +121,8 @@ class Model:
             return
         theirs = self.members(self.rng.choice(self.machines) if other is None else other)
         if theirs.version > self.members(node).version:
+            if theirs.drops(self.members(node)):
+                self.followed[node] = self.disks[node].followed = EMPTY
             self.disks[node].members = theirs
 
     def ask(self, node: int) -> None:
@@ -177,7 +179,7 @@ class Model:
             if disk.log == log and node not in self.proven:
                 self.hear(node, primary)
                 self._prove(node)
-            if node in self.proven:
+            if node in self.proven and self.members(node).index(str(primary)) is not None:
                 self.followed[node] = disk.position
                 self.reports[node] = self.members(node).version, disk.position
             return

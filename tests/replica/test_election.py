@@ -88,6 +88,10 @@ def test_no_schedule_loses_a_commit_or_fails_to_heal(shape: Shape, seeds: int) -
     assert changes > seeds / 2 if shape == CHANGING else not changes
 
 
+def test_a_damaged_standby_of_a_primary_that_has_left_holds_no_election_back() -> None:
+    assert Model(1853, Rules(), CHANGING).play() is None
+
+
 @pytest.mark.parametrize(
     ("rules", "fault"),
     [

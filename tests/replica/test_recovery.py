@@ -4,6 +4,8 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
+from enbanc.replica.election import member as member_module
+from enbanc.replica.election.etcd import EtcdError
 from enbanc.replica.election.member import Member
 from enbanc.replica.election.members import Members
 from enbanc.replica.election.rules import Position, Term, Vote
@@ -32,3 +34,19 @@ async def test_a_new_primary_covers_a_torn_record_that_its_vote_left_out() -> No
     member.reading = MagicMock(primary=True, lsn=0x58B0208, received=0x6000000)
     await member._cover_torn_record(probe)
     probe.pad_log.assert_awaited_once_with(0x6000000 - 0x58B0208)
+
+
+async def test_one_failed_read_after_a_long_freeze_costs_no_seat(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Answers from before the freeze arrive after it, so all the others seem to be heard."""
+    monkeypatch.setattr(member_module, "time", clock := MagicMock(monotonic=lambda: 0.0))
+
+    async def read() -> None:
+        if clock.monotonic():
+            raise EOFError
+        clock.monotonic = lambda: 60.0
+        raise EtcdError
+
+    heard = MagicMock(nodes={}, members=Members.of(["a", "b", "c"]), current=lambda: {0: None, 1: None})
+    member = Member(MagicMock(failover_after_s=1.5), 2, MagicMock(), MagicMock(read=read), heard)
+    with pytest.raises(EOFError):
+        await member._follow_terms()

@@ -272,16 +272,17 @@ class Member:
             self._primary_seen_at = min(now, self._primary_seen_at + max(0.0, now - due))
 
     async def _follow_terms(self) -> None:
-        excused_at = time.monotonic()
+        """It counts from the first failure, since the last success may precede a freeze of this node."""
+        failed_at: float | None = None
         while True:
             self._note_primary()
             try:
                 await self._act(await self._etcd.read())
-                excused_at = time.monotonic()
+                failed_at = None
             except EtcdError as error:
-                if not self.hears_all:
-                    excused_at = time.monotonic()
-                if time.monotonic() - excused_at > _ESTRANGED_S:
+                if failed_at is None or not self.hears_all:
+                    failed_at = time.monotonic()
+                if time.monotonic() - failed_at > _ESTRANGED_S:
                     raise Estranged(
                         f"etcd has no majority although all other nodes answer ({error}); "
                         "check that all four ports of each node are open to the others"

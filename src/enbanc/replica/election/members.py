@@ -65,6 +65,10 @@ class Members(msgspec.Struct, frozen=True):
     def addresses(self, indexes: Iterable[int]) -> set[str]:
         return {self.nodes[index] for index in indexes}
 
+    def drops(self, earlier: Self) -> bool:
+        """Whether a node has lost its vote. If it was primary, its standbys may be ahead of every voter."""
+        return not earlier.addresses(earlier.electorate) <= self.addresses(self.electorate)
+
     def quorum(self, nodes: Collection[int]) -> bool:
         return all(2 * len(group.intersection(nodes)) > len(group) for group in self.groups)
 

@@ -101,6 +101,8 @@ class Membership:
         kept = _Kept(members, frozenset(self._lists), members.index(self._config.node) is None)
         try:
             await asyncio.to_thread(write_private, self._disk.members, msgspec.json.encode(kept))
+            if members.drops(self._peers.members):
+                self._disk.forget_followed()
         except OSError as error:
             log.error("this node cannot record a change of members", reason=str(error))
             return False

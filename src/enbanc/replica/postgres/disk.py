@@ -304,6 +304,11 @@ class Disk:
             except OSError as error:
                 log.error("a restart would forget how far the damaged database had got", reason=str(error))
 
+    def forget_followed(self) -> None:
+        self.followed = EMPTY
+        for place in self._kept_places():
+            place.unlink(missing_ok=True)
+
     def _kept_places(self) -> dict[Path, Position]:
         names = {path: _FOLLOWED.fullmatch(path.name) for path in self.data.parent.iterdir()}
         return {path: Position(int(name[1]), int(name[2])) for path, name in names.items() if name}
