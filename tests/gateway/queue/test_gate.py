@@ -108,3 +108,12 @@ def test_the_busiest_of_many_lawyers_is_no_flood_however_many_of_hers_wait() -> 
         assert model.submit("busiest").row.tier == Tier.ORDINARY
         model.run(0.25, 20)
     assert model.gate.outlook().bulk_waiting == 0
+
+
+def test_sessions_that_a_coordinator_holds_back_still_count_as_their_users_turns() -> None:
+    model = Model(max_sessions=8)
+    users = ["heavy"] * 5 + ["light"] * 3 + ["heavy", "light"]
+    *owned, _ended, heavy, light = (model.submit(user).row for user in users)
+    model.gate.waiters.renew(0, [heavy, light], to_the_end=True)
+    held_back = {row.id for row in owned if row.user == "heavy"}
+    assert model.gate.review(0, owned, [], held_back, lambda _: True).start == [light]

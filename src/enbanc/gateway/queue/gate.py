@@ -64,6 +64,8 @@ class _Band:
     line: Line
     running: list[Open] = field(default_factory=list)
     """Those that take the firms' time."""
+    resting: list[Open] = field(default_factory=list)
+    """Those that take none just now. They count as turns, or their users would get every free place."""
     unread: int = 0
     prompts: int = 0
     """What the firms have yet to read of them, and that with what they have read."""
@@ -176,10 +178,15 @@ class Gate:
         self.waiters.discard(owned)
         self._lawyers, self._bulk = _Band(self._lawyers.line), _Band(self._bulk.line)
         for session in sessions:
-            if session.roster in served and session.id not in resting:
+            if session.roster not in served:
+                continue
+            if session.id in resting:
+                self._band(session).resting.append(session)
+            else:
                 self.add(session)
         for band in self._lawyers, self._bulk:
-            band.line = self.waiters.line(band.running, self._flooders, served, bulk=band is self._bulk)
+            turns = band.running + band.resting
+            band.line = self.waiters.line(turns, self._flooders, served, bulk=band is self._bulk)
         self._owned = len(owned)
         self._learn(now, owned, readers)
         if self._lawyers.running or self._lawyers.waiting:
