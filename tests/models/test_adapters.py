@@ -34,8 +34,9 @@ def test_an_adapter_gives_the_probabilities_of_peft(tmp_path, architecture, opti
     assert adapted.fingerprint != base.fingerprint
 
 
-def test_an_adapter_can_replace_weights_of_its_base(tmp_path):
-    network = save_adapter(tmp_path, init_lora_weights="pissa")
+@pytest.mark.parametrize("start", ["pissa", "olora"])
+def test_an_adapter_can_replace_or_edit_weights_of_its_base(tmp_path, start):
+    network = save_adapter(tmp_path, init_lora_weights=start)
     expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1).numpy()
     np.testing.assert_allclose(load_model(tmp_path / "adapter").probabilities(0, TEXT), expected, rtol=0.05)
 

@@ -1,7 +1,6 @@
 """Loads a folder with Transformers and PEFT. What they would skip with a warning stops the load."""
 
 import contextlib
-import functools
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -22,9 +21,18 @@ def pretrained(folder: Path, *, attention: str | None, tables: Any = None) -> An
     The base is loaded within the context `tables`.
     """
     base = base_of(folder)
-    with tables or contextlib.nullcontext():
-        network = _whole(base, attention)
-    return _adapted(network, folder, base) if (folder / ADAPTER_CONFIG).exists() else network
+
+    def load(*, lazy: bool) -> Any:
+        with tables or contextlib.nullcontext():
+            network = _whole(base, attention, lazy)
+        return _adapted(network, folder, base) if (folder / ADAPTER_CONFIG).exists() else network
+
+    try:
+        return load(lazy=True)
+    except ModelError as error:
+        if not isinstance(error.__cause__, ChangedInPlace):
+            raise
+    return load(lazy=False)  # An architecture or adapter that edits weights takes four bytes more for each.
 
 
 @contextlib.contextmanager
@@ -40,7 +48,7 @@ def _without_adapter(folder: Path) -> Iterator[Path]:
         yield Path(view)
 
 
-def _from_files(folder: Path, files: list[Path], **options: Any) -> Any:
+def _from_files(folder: Path, files: list[Path], lazy: bool, **options: Any) -> Any:
     """Transformers is given lazy tensors, unless one of its own quantizers must read the files."""
     config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
     if any(getattr(each, "quantization_config", None) for each in (config, config.get_text_config())):
@@ -49,20 +57,19 @@ def _from_files(folder: Path, files: list[Path], **options: Any) -> Any:
     with torch.device("meta"):  # Only the architecture's own class takes tensors.
         outline = transformers.AutoModelForCausalLM.from_config(config, trust_remote_code=False)
     tensors = {name: tensor for file in files for name, tensor in tensors_of(file).items()}
-    load = functools.partial(type(outline).from_pretrained, None, config=outline.config, **options)
-    try:
-        return load(state_dict=tensors)
-    except ChangedInPlace:  # Such an architecture takes four bytes a weight more while it loads.
-        return load(state_dict={name: reader(tensor)(...) for name, tensor in tensors.items()})
+    if not lazy:
+        tensors = {name: reader(tensor)(...) for name, tensor in tensors.items()}
+    return type(outline).from_pretrained(None, config=outline.config, state_dict=tensors, **options)
 
 
-def _whole(folder: Path, attention: str | None) -> Any:
+def _whole(folder: Path, attention: str | None, lazy: bool) -> Any:
     files = contents.weight_files(folder)
     transformers.logging.disable_progress_bar()
     try:
         network, report = _from_files(
             folder,
             files,
+            lazy,
             use_safetensors=True,
             trust_remote_code=False,
             local_files_only=True,
