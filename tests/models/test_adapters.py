@@ -84,3 +84,9 @@ def test_pickled_adapters_and_other_kinds_are_refused(tmp_path):
     edit(adapter, peft_type="PREFIX_TUNING")
     with pytest.raises(ModelError, match="only LoRA"):
         load_model(adapter)
+
+
+def test_an_adapter_whose_start_was_drawn_at_random_is_refused(tmp_path):
+    save_adapter(tmp_path, init_lora_weights="pissa_niter_4")
+    with pytest.raises(ModelError, match="another base at each load"):
+        load_model(tmp_path / "adapter")

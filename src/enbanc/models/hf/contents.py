@@ -88,6 +88,11 @@ def require_adapter_applied(folder: Path, base: Path) -> None:
             )
     if settings.get("alora_invocation_tokens"):  # Only PEFT's wrapper switches it on, and that is not traced.
         raise ModelError(f"{folder} has alora_invocation_tokens, and an activated LoRA cannot be served")
+    if str(start := settings.get("init_lora_weights")).startswith("pissa_niter"):
+        raise ModelError(
+            f"{folder} has init_lora_weights {start}, which gives it another base at each load: "
+            "merge it, or save it as a plain LoRA, in the program that tunes it"
+        )
     if folder != base:
         _require_no_others(folder, set())
         if (folder / _CONFIG).exists():
