@@ -1,6 +1,7 @@
 """Integer weights, from the command that writes them to the bits that they give."""
 
 import os
+import resource
 import subprocess
 import sys
 
@@ -96,6 +97,29 @@ def test_what_cannot_be_converted_is_refused_and_leaves_nothing(converted, tmp_p
         result = quantize(folder, tmp_path / "again")
         assert (result.exit_code, cause in result.output) == (1, True)
     assert {path.name for path in tmp_path.iterdir()} == {"plain", "out", "odd"}
+
+
+def test_a_write_that_fails_is_explained_and_leaves_nothing(converted, tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (200_000, limits[1]))
+    try:
+        result = quantize(tmp_path / "plain", tmp_path / "again")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert (result.exit_code, "cannot write model.safetensors" in result.output) == (1, True)
+    assert {path.name for path in tmp_path.iterdir()} == {"plain", "out"}
+
+
+def test_the_result_follows_a_link_and_is_as_readable_as_the_original(tmp_path, monkeypatch):
+    save_tiny(plain := tmp_path / "plain", **SIZES)
+    (plain / "model.safetensors").chmod(0o640)
+    (empty := tmp_path / "empty").mkdir()
+    (link := tmp_path / "link").symlink_to(empty)
+    with monkeypatch.context() as patch:
+        patch.chdir(empty)
+        assert "choose a new folder inside it" in quantize(plain, ".").output
+    assert quantize(plain, link).exit_code == 0
+    assert (empty / "model.safetensors").stat().st_mode & 0o777 == 0o640
 
 
 def test_codes_without_their_scales_are_refused(converted):

@@ -12,6 +12,7 @@ import numpy as np
 from enbanc.decoding.arrays import I32
 from enbanc.documents import Refused, files_under, is_document, read_document
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.files import sync_folder
 from enbanc.models.card import ModelError, backend_of, load_tokenizer
 from enbanc.models.ngram.estimate import witten_bell
 from enbanc.models.ngram.folder import BACKEND, read_model, write_adapted
@@ -34,16 +35,21 @@ class Trained(NamedTuple):
 def require_new(out: Path) -> None:
     if out.exists() and not (out.is_dir() and not any(out.iterdir())):
         raise ModelError(f"{out} exists already, and a cluster may still need it: choose a new folder")
+    if out.exists() and (out.resolve().is_mount() or out.samefile(".")):
+        raise ModelError(f"{out.resolve()} cannot be replaced: choose a new folder inside it")
 
 
 @contextlib.contextmanager
 def new_folder(out: Path) -> Iterator[Path]:
     """A path to write a model to. It becomes `out` only if the block succeeds."""
-    out.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=out.parent) as scratch:
-        partial = Path(scratch, "model")
+    (out := out.resolve()).parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=out.parent, prefix="partial-") as scratch:
+        partial = Path(scratch, out.name)
         yield partial
+        for path in (*partial.rglob("*"), partial):
+            sync_folder(path)
         partial.rename(out)
+    sync_folder(out.parent)
 
 
 def read_tokens(

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 import torch
+from safetensors import SafetensorError
 from safetensors.torch import save_file
 from torch import Tensor
 
@@ -43,7 +44,11 @@ def quantize(folder: Path, out: Path, bits: int, progress: Progress) -> None:
                 progress("Quantizing", done := done + 1, len(forms))
             else:
                 tensors[name] = entry.mapped().clone()
-        save_file(tensors, out / file.name, {"format": "pt"})
+        try:
+            save_file(tensors, out / file.name, {"format": "pt"})
+        except SafetensorError as error:
+            raise ModelError(f"cannot write {file.name}: {error}") from None
+        shutil.copymode(file, out / file.name)
         homes |= dict.fromkeys(tensors, file.name)
     if (base / INDEX).exists():
         (out / INDEX).write_bytes(msgspec.json.encode({"metadata": {}, "weight_map": homes}))
@@ -67,7 +72,10 @@ def _forms(folder: Path, bits: int) -> dict[Entry, Form]:
                 )
                 forms |= dict.fromkeys(matrix.recipe.entries(), form)
     if not forms:
-        raise ModelError(f"{folder} has no plain float matrix whose inner size is a multiple of {BLOCK}")
+        raise ModelError(
+            f"{folder} has no plain float matrix whose inner size is a multiple of {BLOCK}, "
+            "or it edits its weights as they load. Merge an adapter that does"
+        )
     return forms
 
 
