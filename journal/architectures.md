@@ -32,6 +32,8 @@ chooses 8 of 128. So a task takes two panels from every chosen expert, and sorts
 
 The state that is shared or handed over is the one that a token has as the last of a text. That depends on its prefix alone, so the prefix cache and the twins
 need know nothing of the switch. A tree of drafts that straddles it uses both caches. The long pass remains: each server that takes a long text's states reads the original context.
+With SmolLM2-135M given LongRoPE at 4,096, on three threads of an overloaded machine, token 4,096 took 0.05 s and the next 38 s, as long as the whole prompt.
+Each hit of the prefix cache on a longer text took 35 s too. So a long cache now copies its start from any open one that has it.
 
 Dynamic scaling begins only beyond the context, so it is served as plain rotary positions. YaRN needed only its context.
 

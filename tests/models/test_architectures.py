@@ -61,6 +61,18 @@ def test_a_text_moves_in_16_bits_and_keeps_its_bits(tmp_path, monkeypatch, famil
     np.testing.assert_array_equal(short, home.probabilities(3, TEXT[:42]))
 
 
+def test_open_long_texts_read_their_common_start_once(tmp_path, monkeypatch):
+    save_family(tmp_path, "phi3")
+    model, rows, run = load_model(tmp_path), [], Machine.run
+    parting = np.concatenate([TEXT[: SHORT - 5], TEXT[200:210]])
+    right = load_model(tmp_path).probabilities(0, parting), model.probabilities(1, TEXT)
+    states = model.save(1, TEXT[:299], 0)
+    monkeypatch.setattr(Machine, "run", lambda self, some, own: rows.extend(some) or run(self, some, own))
+    model.restore(2, TEXT[:299], [states])
+    np.testing.assert_array_equal((model.probabilities(3, parting), model.probabilities(2, TEXT)), right)
+    assert len(rows) == 10 + 2
+
+
 def test_long_texts_keep_to_the_budget_although_their_start_has_two_states(tmp_path, monkeypatch):
     monkeypatch.setenv("ENBANC_KV_CACHE_MIB", "1")
     save_family(tmp_path, "phi3")

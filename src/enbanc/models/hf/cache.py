@@ -95,6 +95,13 @@ class Cache:
         self.computed = min(self.computed, shared) + len(old)
         del self._pages[len(self) // PAGE + 2 :]
 
+    def borrow(self, start: I32, others: Iterable["Cache"]) -> None:
+        """Copy as much of this start of the trunk as another cache has computed."""
+        other = max(others, key=lambda each: each.known(start))
+        if len(slots := np.arange(self.computed, other.known(start))):
+            self.write(slots, other.states(slots))
+            self.computed += len(slots)
+
     def slot(self, branch: Iterable[int]) -> int:
         """The slot of the last token of the trunk followed by `branch`. New tokens get new slots."""
         slot = len(self._trunk) - 1

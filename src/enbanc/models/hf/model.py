@@ -162,6 +162,8 @@ class TransformersModel(Model):
         cache = self._caches.pop(key) if key in self._caches else Cache(self._shape, long=key[1])
         self._caches[key] = cache
         cache.reroot(trunk)
+        if key[1] and cache.computed < len(start := trunk[: self._short]):  # No saved state has this.
+            cache.borrow(start, [each for (_, long), each in self._caches.items() if long])
         return cache
 
     def _by_factors(self, start: int, end: int) -> Iterator[tuple[int, int]]:
