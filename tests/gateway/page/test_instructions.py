@@ -103,3 +103,13 @@ async def test_revising_a_pasted_clause_sends_its_preview_and_so_does_another_se
         assert list(session.messages) == lay_out("revise", "Quillon Ltd shall pay.", "Let Marlowe Ltd pay")
         sent = rig.puppet.tokenizer.decode(session.prompt)
         assert all(paragraph in sent for paragraph in shown.split("\n\n"))
+
+
+async def test_another_seed_keeps_the_templates_variables(page: Page, rig: Rig, tmp_path: Path) -> None:
+    await serve_chat(rig, tmp_path)
+    variables = {"enable_thinking": False}
+    asked = {"messages": [{"role": "user", "content": "Draft"}], "chat_template_kwargs": variables}
+    first = await rig.user.call("POST", "/v1/sessions", 201, json=asked)
+    await sign_in(page, f"{rig.url}/#/draft/{first['id']}", rig.user.key)
+    second = await rig.store.sessions.get(await press(page, "Try another seed"))
+    assert second.settings.chat_template_kwargs == variables

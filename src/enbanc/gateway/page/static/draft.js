@@ -156,8 +156,8 @@ export class Draft {
 
   /** The new sessions are siblings: their opening has the same origin as this one's. */
   async #reseed(session, count, parent = session.parent) {
-    const { id, prompt, clause_start, messages, masking } = session;
-    const text = messages.length ? { messages } : { prompt, clause_start };
+    const { id, prompt, clause_start, messages, chat_template_kwargs, masking } = session;
+    const text = messages.length ? { messages, chat_template_kwargs } : { prompt, clause_start };
     const body = { ...inherited(session), ...text, parent, mask: Boolean(masking) };
     const [signal, read] = [this.#signal, this.#read];
     try {
