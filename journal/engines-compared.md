@@ -1,7 +1,7 @@
 # The Transformers back end beside other engines
 
     .venv/bin/pip install gguf
-    taskset -c 0-3 .venv/bin/python -m enbanc.lab.engines MODEL_FOLDER --llama-cpp PATH/llama-batched-bench
+    taskset -c 0-3 .venv/bin/python -m enbanc.lab.engines passes MODEL_FOLDER --llama-cpp PATH/llama-batched-bench
 
 This times the engines in turn. Build llama.cpp with `GGML_NATIVE`: a build without AVX is many times slower. A tree has 8 nodes.
 The peers stop at the logits, while our times include each position's softmax and list. llama.cpp's program has no trees, so it scores

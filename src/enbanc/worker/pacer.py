@@ -25,6 +25,7 @@ class Pacer:
         self._random = random.Random(config.stall_seed)
         self._thread = ThreadPoolExecutor(1, "pass")
         self._frozen_s = 0.0
+        self._last_tokens = 0
         self.shortest_s = math.inf
         """The shortest pass so far that had any tokens."""
         self._latest_s: deque[float] = deque(maxlen=_LATEST)
@@ -54,7 +55,11 @@ class Pacer:
             await loop.run_in_executor(self._thread, self._sleep_until, end)
         if tokens:
             self._latest_s.append(self.now() - started)
-            self.shortest_s = min(self.shortest_s, self._latest_s[-1])
+            if (
+                not tokens == self._last_tokens == 1
+            ):  # A model may have begun such a pass before it was asked.
+                self.shortest_s = min(self.shortest_s, self._latest_s[-1])
+            self._last_tokens = tokens
         if self._random.random() < config.stall_rate:
             self._freeze()
         return result

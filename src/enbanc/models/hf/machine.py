@@ -1,10 +1,11 @@
 """Runs a program for the tokens of one forward pass, on several threads.
 
-A stage is cut into tasks, which threads claim by counting. No thread has a share of its own, so one that
+A stage is cut into tasks, which threads claim by counting. Any thread can claim any task, so one that
 is late or has lost its core holds up at most the tasks that it has claimed.
 """
 
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from enbanc.jit import lean_kernel
 from enbanc.models.hf.attention import QUERIES, attend
 from enbanc.models.hf.experts import STRIP, multiply_experts, scratch_floats
 from enbanc.models.hf.graph import ATTEND, EXPERTS_UP, LINEAR, Graph
+from enbanc.models.hf.integer import BLOCK, ROUNDED
 from enbanc.models.hf.matmul import PANEL, project
 from enbanc.models.hf.native import (
     CACHE_LINE,
@@ -32,10 +34,11 @@ from enbanc.models.hf.steps import run_token
 ROWS = 256
 """The most tokens of one forward pass."""
 _TASK_ROWS = 96  # of a matrix product
+_OWN_ROWS = 32
+"""With this many rows for each thread, each starts on rows of its own, which stay in its core's cache."""
 _CLAIM_ROWS = 192
 """A claim takes up to 0.5 µs between distant cores, so it is for about this many rows of panels."""
 _SPINS = 2000  # before a waiting thread offers its core to others
-_COUNTERS = 16  # words for each stage: tasks claimed and tasks done, a cache line apart
 
 
 class _Selection(NamedTuple):
@@ -44,28 +47,38 @@ class _Selection(NamedTuple):
     rows: I64
     blocks: I64
     """Where each run of `rows` that attends together starts, and then where the last one ends."""
+    parts: int
+    """How many runs of rows a matrix product is cut into."""
+    shares: int
+    """How many runs of tasks a stage is cut into. Each has a counter."""
 
 
 @lean_kernel
 def _tasks_of(instruction: np.void, layers: I64, chosen: _Selection) -> int:
     if instruction["operation"] == LINEAR:
-        return int(-(-instruction["columns"] // PANEL) * -(-len(chosen.rows) // _TASK_ROWS))
+        return int(-(-instruction["columns"] // PANEL) * chosen.parts)
     if instruction["operation"] == ATTEND:
         return int(layers[instruction["number"], 1] * (len(chosen.blocks) - 1))
     return int(-(-instruction["columns"] // (PANEL * STRIP))) if len(chosen.rows) else 0
 
 
 @lean_kernel
-def _linear(instruction: np.void, task: int, rows: I64, scratch: int) -> None:
-    parts = -(-len(rows) // _TASK_ROWS)
-    panel, part = divmod(task, parts)
-    own = rows[part * _TASK_ROWS :][:_TASK_ROWS]
+def _linear(instruction: np.void, task: int, chosen: _Selection, fetched: int, scratch: int) -> int:
+    """`fetched` and the result are the address of the last input that this thread has prefetched."""
+    part, panel = divmod(task, -(-instruction["columns"] // PANEL))
+    count = len(chosen.rows)
+    own = chosen.rows[count * part // chosen.parts : count * (part + 1) // chosen.parts]
     table = integers(scratch, 2 * len(own))
     for at, row in enumerate(own):
         table[at] = instruction["first"][0] + row * instruction["first"][1]
         table[len(own) + at] = instruction["out"][0] + row * instruction["out"][1]
     weights, bits, depth = instruction["weights"], instruction["bits"], instruction["size"]
+    if table[0] != fetched:  # Other cores wrote them. Asked for all at once, they come far sooner.
+        for left in table[: len(own)]:
+            for at in range(0, depth // BLOCK * ROUNDED if bits < 16 else depth * FLOAT, CACHE_LINE):
+                prefetch(left + at)
     project(weights, bits, depth, panel, scratch, scratch + 8 * len(own), panel * PANEL * FLOAT, len(own))
+    return int(table[0])
 
 
 @lean_kernel
@@ -79,11 +92,12 @@ def _attend(
 
 
 @lean_kernel
-def _fetch_inputs(instruction: np.void, rows: I64) -> None:
-    """Other cores wrote most of them. Asked for all at once, they come far sooner than line by line."""
-    for row in rows:
-        for at in range(0, instruction["size"] * FLOAT, CACHE_LINE):
-            prefetch(instruction["first"][0] + row * instruction["first"][1] + at)
+def _wait(counter: int, count: int) -> None:
+    spins = 0
+    while count_of(counter) < count:
+        spins += 1
+        if spins > _SPINS:
+            sched_yield()
 
 
 @lean_kernel
@@ -98,23 +112,31 @@ def _work(
     thread: int,
     scratch: int,
 ) -> None:
-    """Each thread runs this. It returns when the whole pass is done."""
+    """Each thread runs this. It returns when the whole pass is done, or abandoned."""
+    abandoned, present = counters.ctypes.data, counters.ctypes.data + 8
+    count_up(present, 1)
     for stage in range(len(program.stages) - 1):
+        if count_of(abandoned):
+            return
         instructions = program.instructions[program.stages[stage] : program.stages[stage + 1]]
         chosen = every if stage < program.storing else wanted
         tasks = len(chosen.rows) if len(instructions) and stage % 2 == 0 else 0
         for instruction in instructions[: len(instructions) * (stage % 2)]:
             tasks += _tasks_of(instruction, program.layers, chosen)
-        if tasks == 0:
+        if tasks == 0 or len(chosen.rows) == 0:
             continue
-        claim = min(-(-tasks // threads), -(-_CLAIM_ROWS // len(chosen.rows)) if stage % 2 else tasks)
-        claimed = counters.ctypes.data + stage * _COUNTERS * 8
-        done = claimed + _COUNTERS * 4
-        at = first = 0  # the instruction that this thread has reached, and the number of its first task
-        finished = fetched = 0  # tasks, and the address of the last input that was prefetched
-        start = count_up(claimed, claim)
-        while start < tasks:
-            for task in range(start, min(start + claim, tasks)):
+        claim = -(-tasks // (threads if chosen.shares > 1 else count_of(present)))
+        if stage % 2 or chosen.shares > 1:
+            claim = min(claim, -(-_CLAIM_ROWS * chosen.parts // len(chosen.rows)))
+        done = counters.ctypes.data + (1 + stage * (1 + every.shares)) * CACHE_LINE
+        finished = fetched = turn = 0
+        while turn < chosen.shares:
+            share = (thread + turn) % chosen.shares
+            start = tasks * share // chosen.shares + count_up(done + (1 + share) * CACHE_LINE, claim)
+            end = tasks * (share + 1) // chosen.shares
+            turn += start + claim >= end
+            at = first = 0  # the instruction that this thread has reached, and the number of its first task
+            for task in range(start, min(start + claim, end)):
                 finished += 1
                 if stage % 2 == 0:
                     index, result = chosen.rows[task], out.ctypes.data + task * out.shape[1] * FLOAT
@@ -123,28 +145,14 @@ def _work(
                 while task >= first + _tasks_of(instructions[at], program.layers, chosen):
                     first += _tasks_of(instructions[at], program.layers, chosen)
                     at += 1
-                if instructions[at]["operation"] == ATTEND:
+                if instructions[at]["operation"] == LINEAR:
+                    fetched = _linear(instructions[at], task - first, chosen, fetched, scratch)
+                elif instructions[at]["operation"] == ATTEND:
                     _attend(instructions[at], task - first, program.layers, rows, chosen, scratch)
-                    continue
-                if instructions[at]["operation"] != LINEAR:
+                else:
                     multiply_experts(instructions[at], task - first, chosen.rows, scratch)
-                    continue
-                if threads > 1 and fetched != instructions[at]["first"][0]:
-                    fetched = instructions[at]["first"][0]
-                    _fetch_inputs(instructions[at], chosen.rows)
-                _linear(instructions[at], task - first, chosen.rows, scratch)
-            start = count_up(claimed, claim) if start + claim < tasks else tasks
         if count_up(done, finished) + finished < tasks:
             _wait(done, tasks)
-
-
-@lean_kernel
-def _wait(counter: int, count: int) -> None:
-    spins = 0
-    while count_of(counter) < count:
-        spins += 1
-        if spins > _SPINS:
-            sched_yield()
 
 
 @lean_kernel
@@ -153,6 +161,24 @@ def _fill_in(program: Program, rows: Records) -> None:
     for index, row in enumerate(rows):
         floats(tokens[0] + index * tokens[1], 1)[0] = row["token"]
         floats(positions[0] + index * positions[1], 1)[0] = row["position"]
+
+
+class Run(NamedTuple):
+    """A pass that the helpers have begun. Finish or abandon it before using its machine or caches."""
+
+    work: Callable[[int], None]
+    helpers: list[Future[None]]
+    counters: I64
+    out: F32
+
+    def finish(self) -> F32:
+        self.work(0)
+        return self.out
+
+    def abandon(self) -> None:
+        self.counters[0] = 1
+        for helper in self.helpers:
+            helper.result()
 
 
 class Machine:
@@ -174,19 +200,28 @@ class Machine:
 
         The rows of one cache are adjacent and in order of slot, and `wanted` is in order too.
         """
+        return self.begin(rows, wanted).finish()
+
+    def begin(self, rows: Records, wanted: I64) -> Run:
+        """As `run`, but it returns at once."""
         scratch = max(QUERIES, self._group) * (int(rows["slot"].max()) + self._value_size + 4 * PANEL)
         if scratch > len(self._scratch[0]):
             self._scratch = [aligned(2 * scratch) for _ in self._scratch]
         out = np.empty((len(wanted), self._size), np.float32)
         selections = self._select(rows, np.arange(len(rows))), self._select(rows, wanted)
         # Each pass has its own counters, so a helper that starts after its end finds nothing to claim.
-        counters = aligned(len(self._program.stages) * _COUNTERS, np.int64)
-        shared = (self._program, rows, *selections, out, counters, len(self._scratch))
+        # Two say whether it is abandoned, and how many threads are present.
+        # Then each stage has its tasks done, and each share's tasks claimed.
+        threads = len(spaces := self._scratch)
+        counters = aligned(len(self._program.stages) * (1 + selections[0].shares) * CACHE_LINE // 8, np.int64)
+
+        def work(thread: int) -> None:
+            _work(
+                self._program, rows, *selections, out, counters, threads, thread, spaces[thread].ctypes.data
+            )
+
         _fill_in(self._program, rows)
-        for thread in range(1, len(self._scratch)):
-            self.helpers.submit(_work, *shared, thread, self._scratch[thread].ctypes.data)
-        _work(*shared, 0, self._scratch[0].ctypes.data)
-        return out
+        return Run(work, [self.helpers.submit(work, thread) for thread in range(1, threads)], counters, out)
 
     def _select(self, rows: Records, chosen: I64) -> _Selection:
         caches, most = rows["pages"][chosen].tolist(), max(QUERIES // self._group, 1)
@@ -194,4 +229,6 @@ class Machine:
         for at, cache in enumerate(caches):
             if not starts or cache != caches[at - 1] or at - starts[-1] == most:
                 starts.append(at)
-        return _Selection(chosen, np.array([*starts, len(caches)], np.int64))
+        shares = len(self._scratch) if len(chosen) >= len(self._scratch) * _OWN_ROWS else 1
+        parts = max(-(-len(chosen) // _TASK_ROWS), shares)
+        return _Selection(chosen, np.array([*starts, len(caches)], np.int64), parts, shares)

@@ -21,6 +21,7 @@ from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
 from enbanc.models.hf.half import HALF
 from enbanc.models.hf.lists import Lister
+from enbanc.models.hf.lookahead import Lookahead
 from enbanc.models.hf.machine import ROWS, Machine
 from enbanc.models.hf.native import FLOAT
 from enbanc.models.hf.network import Network, load_network
@@ -55,6 +56,7 @@ class TransformersModel(Model):
         gc.collect()  # PyTorch's copy of the weights hangs on cycles
         self.context = network.context
         self._machine = Machine(network.graph, self.vocabulary.size, threads)
+        self._lookahead = Lookahead(self._machine)
         self._lister = Lister(self.vocabulary.size, threads, self._machine.helpers)
         self._layers, self._short = network.graph.layers, network.short_context or sys.maxsize
         self._keep_states_in(HALF)
@@ -79,6 +81,7 @@ class TransformersModel(Model):
         self._answer([(self._rooted(handle, prefix), [])])
 
     def forget(self, handle: int) -> None:
+        self._lookahead.abandon()
         for long in (False, True):
             self._caches.pop((handle, long), None)
 
@@ -127,11 +130,22 @@ class TransformersModel(Model):
 
     def select(self, batch: Batch, banned: I32) -> Lists:
         """As the base class does it, but on all threads and without checking our own rows."""
+        if len(batch.asks) == 1 and not batch.asks[0]["branch_size"]:
+            return self._select_alone(batch, banned)
         rows, parts = self.rows(batch), []
         for start in range(0, len(batch.asks), ROWS):
             part = Batch(batch.tokens, batch.asks[start : start + ROWS])
             parts += self._lister.draw(list(itertools.islice(rows, len(part.asks))), part, banned)
         return joined(parts)
+
+    def _select_alone(self, batch: Batch, banned: I32) -> Lists:
+        handle, size = batch.asks[["handle", "trunk_size"]].item()
+        key = handle, size > self._short
+        row = self._lookahead.row(self._caches.get(key), batch)
+        [lists] = self._lister.draw([*self.rows(batch)] if row is None else [row], batch, banned)
+        if size < self.context and size != self._short:
+            self._lookahead.follow(self._caches[key], batch, lists)
+        return lists._replace(entries=lists.entries[: lists.ends[1]])
 
     def _keep_states_in(self, width: int) -> None:
         self._shape = shape = Shape.of(self._layers, width)
@@ -158,6 +172,7 @@ class TransformersModel(Model):
 
     def _rooted(self, handle: int, trunk: I32, ahead: int = 0) -> Cache:
         """The cache for texts that go on `ahead` tokens beyond `trunk`."""
+        self._lookahead.abandon()
         key = handle, len(trunk) + ahead > self._short
         cache = self._caches.pop(key) if key in self._caches else Cache(self._shape, long=key[1])
         self._caches[key] = cache
