@@ -25,3 +25,12 @@ and the peers probably more. Differences of under a quarter mean little.
 | enbanc | 1,505 | 67 | 217 | 797 |
 | Transformers, bfloat16 | 917 | 11 | 19 | 81 |
 | llama.cpp, BF16 | 713 | 64 | 152 | 265 |
+
+## Whole servers
+
+    taskset -c 0-3 .venv/bin/python -m enbanc.lab.engines served
+
+**It needs quiet cores.** At a load average of 62 on 32 cores, one session of SmolLM2-135M wrote 31.9 tokens/s at 8 bits (31.2 to 37.7, three runs),
+and llama-server's Q8_0 wrote 15.7 (13.6 to 37.5), where it had written 162 on quiet cores. With 64 sessions, its first turn was stopped unfinished. Such ratios measure the scheduler.
+
+conda-forge's llama.cpp 9222 has no AVX instruction in its CPU library, which is why the command builds its own.
