@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.starting.proposals import Draft, Drafts
+from enbanc.store.tables.accounts import key_id
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
@@ -124,6 +125,34 @@ async def test_a_request_held_up_across_a_roster_change_gets_the_new_roster(rig:
         if retire:
             await rig.store.rosters.retire(old)
     assert (await user.get(f"/v1/sessions/{await waiting}"))["roster"] == new
+
+
+@pytest.mark.parametrize("retire", [False, True])
+async def test_a_queued_session_keeps_its_roster_and_ends_with_it(rig: Rig, retire: bool) -> None:
+    user, old = await rig.client("Ada", await rig.only_gateway(max_sessions=1)), rig.puppet.roster.id
+    first, waiting = await user.create(), await user.create()
+    await shows(user, waiting, state="queued")
+    new = await replace_roster(rig)
+    rig.puppet.report([])
+    later = await user.create()
+    await shows(user, waiting, state="queued", roster=old)
+    await (rig.store.rosters.retire(old) if retire else rig.store.sessions.cancel(first))
+    await shows(user, later, state="running", roster=new)  # The puppet no longer serves the old one.
+    await shows(user, waiting, roster=old, finish_reason="roster_retired" if retire else None)
+
+
+async def test_a_queued_completion_does_not_outlive_its_key(rig: Rig) -> None:
+    url = await rig.only_gateway(max_sessions=1)
+    user, other = await rig.client("Ada", url), await rig.client("Grace", url)
+    first, body = await other.create(max_tokens=1), {"model": "enbanc", "prompt": "The"}
+    waiting = asyncio.create_task(user.call("POST", "/v1/completions", 401, json=body))
+    await queued(rig, other, 1)
+    later = await other.create()
+    await rig.store.accounts.revoke(key_id(user.key))
+    await waiting
+    await shows(other, later, state="queued", place=1)
+    await rig.puppet.commit(first, [500])
+    assert [await rig.puppet.next_session() for _ in range(2)] == [first, later]
 
 
 @pytest.mark.parametrize("fault", ["silent", "retired"])

@@ -68,7 +68,7 @@ async def populate(rig: Rig) -> tuple[list[Read], list[str]]:
 
 
 async def answers(reads: list[Read]) -> list[tuple[int, str]]:
-    """An open session that has come back waits for a coordinator to take it, which the puppet never does."""
+    """An open session that has come back passes through the queue."""
     found = await asyncio.gather(*(answer(*read) for read in reads))
     found = [(status, re.sub(r'"place":\d+', '"place":null', text)) for status, text in found]
     return [(status, text.replace('"state":"queued"', '"state":"running"')) for status, text in found]
@@ -149,6 +149,9 @@ async def recovers(trio: Trio, reads: list[Read], right: list[tuple[int, str]]) 
             if not problems(dict(enumerate(await survey(trio.nodes, trio.identity)))):
                 break
             await asyncio.sleep(0.1)
+        for read in reads:
+            while '"state":"queued"' in (await answer(*read))[1]:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
     assert await repair.check(trio.address) == []
     assert await answers(reads) == right
     assert len({await contents(trio, index) for index in range(3)}) == 1
