@@ -183,6 +183,40 @@ async def test_a_folder_catches_up_and_a_restore_passes_no_hole_in_silence(tmp_p
         assert (await restore(trio, folder, tmp_path / "short.db", "--at", advice[1]))[0] == 0
 
 
+@pytest.mark.heavy
+@pytest.mark.parametrize("disks", ["a standby's", "all, from while they were stopped"])
+async def test_old_disks_leave_an_archive_that_has_more_alone(tmp_path: Path, disks: str) -> None:
+    """The second kind begins the archive's own timeline again, at the same place."""
+
+    async def commit(note: bytes) -> None:
+        async with await open_store(trio.address, patience_s=120) as store:
+            await store.registry.put("note", note)
+        await shipped(trio.address)
+
+    (folder := tmp_path / "offsite").mkdir()
+    with Trio(tmp_path, offsite=str(folder)) as trio:
+        await commit(b"old")
+        if disks == "a standby's":
+            trio.snapshot((await trio.healthy())[1])
+        else:
+            trio.kill()
+            for index in range(3):
+                shutil.copytree(trio.folder(index), tmp_path / f"old {index}")
+            trio.start()
+        await commit(b"new")
+        trio.kill()
+        for index in range(3):
+            trio.swap_disk(index, "old" if (tmp_path / f"old {index}").exists() else "empty")
+        trio.start()
+        await shipped(trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure)
+        status, shown = await command("status", "--store", trio.address)
+        trio.kill()
+        assert (await restore(trio, folder, tmp_path / "store.db"))[0] == 0
+        async with await open_store(tmp_path / "store.db") as store:
+            assert await store.registry.get("note") == b"new"
+        assert status == 1 and "it has commits that this store lacks" in shown
+
+
 def _last_backup(repository: Path) -> str:
     return max((file.parent.name for file in repository.glob("backup/*/*F/backup.manifest")), default="")
 

@@ -105,6 +105,17 @@ class Offsite(BackRest):
             history = History(timeline := int(name[:8], 16), forks(self._scratch, timeline))
         return Holdings(sorted(map(_backup, stanza["backup"])), history, stanza["archive"][-1]["max"])
 
+    async def exceeds(self, held: Holdings, lsn: int) -> bool:
+        """Whether it has log beyond this place. A failover waits for this, so it reads only the last part."""
+        if not (held.history and (whole := held.whole_until(held.history))):
+            return False
+        if not whole <= lsn < whole + SEGMENT:
+            return whole > lsn
+        file = held.history.file(whole)
+        names = await self._run("repo-ls", rf"--filter=^{file}\..*\.part$", f"{self._log}/{file[:16]}")
+        start = max((int(name.split(".")[1], 16) for name in names.split()), default=0)
+        return whole + start + len((await self._parts(file, start)).content) > lsn
+
     async def tail(self, history: History, lsn: int) -> Tail:
         """The log from the end of the whole files. The last primary may not have come to ship any."""
         for timeline, end in reversed([*history.forks.items(), (history.timeline, lsn + SEGMENT)]):
@@ -112,10 +123,10 @@ class Offsite(BackRest):
                 return found._replace(content=found.content[: end - lsn])
         return Tail()
 
-    async def _parts(self, file: str) -> Tail:
+    async def _parts(self, file: str, start: int = 0) -> Tail:
         content, fetched = b"", self._scratch / "part"
         while True:
-            path = f"{self._log}/{file[:16]}/{Part(file, len(content)).name}"
+            path = f"{self._log}/{file[:16]}/{Part(file, start + len(content)).name}"
             try:
                 if not await self._found("repo-get", "--ignore-missing", path, into=fetched):
                     return Tail(content)

@@ -35,6 +35,7 @@ _COMMIT = "SELECT (pg_logical_emit_message(true, 'enbanc', '') - '0/0')::bigint"
 _MISMATCH = 28
 """pgBackRest's status for the repository of another database."""
 _FOREIGN = "it holds another store's history, so give this one a new place"
+_AHEAD = "it has commits that this store lacks, so restore from it, or give this store a new place"
 _REACHING, _BACKING_UP = "reaching it", "a backup to it"
 
 log = structlog.get_logger()
@@ -54,6 +55,8 @@ class Shipper:
         self._backups: list[Backup] = []
         self._history: History | None = None
         """This primary's, once it has found that the archive leads to it."""
+        self._begun: History | None = None
+        """The last that this node has added to the archive."""
         self._whole = 0
         """Where the archive's whole files of log end."""
         self._end = 0
@@ -134,8 +137,9 @@ class Shipper:
                 raise Hindrance(_FOREIGN) from None
             if not self._history:  # Otherwise a backup may hold its lock.
                 raise
-        if not held.leads_to(history := place.history):
-            raise Hindrance(_FOREIGN)
+        if not (held.leads_to(history := place.history) and await self._inherits(held, history)):
+            raise Hindrance(_AHEAD)
+        self._begun = history
         if history.forks and history != held.history:
             await self._offsite.push(self._disk.timelines.history_file(history.timeline))
         first = min([self._whole or end, *(each.start for each in held.backups)])
@@ -144,6 +148,16 @@ class Shipper:
         if not held.history:
             self._part = Part("")
         return history
+
+    async def _inherits(self, held: Holdings, history: History) -> bool:
+        """A store that went on from old disks would bury the archive's later commits under its own history.
+
+        A timeline has one primary. So if the archive knows this one already, those disks began it twice.
+        """
+        if history == self._begun or not held.history:
+            return True
+        fork = history.forks.get(held.history.timeline)
+        return fork is not None and not await self._offsite.exceeds(held, fork)
 
     async def _round(self, admin: Connection, history: History) -> None:
         moment, now = time.time(), time.monotonic()
