@@ -15,7 +15,7 @@ from enbanc.replica.config import Port, endpoint
 from enbanc.replica.health.status import https, survey
 from enbanc.store import Store, Unavailable, open_store
 from enbanc.store.postgres.database import PostgresDatabase
-from enbanc.store.postgres.servers import LOST, Servers, dial, glance
+from enbanc.store.postgres.servers import LOST, Primary, Servers, dial, glance
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import REVOCATIONS_DOCUMENT, Role
 from tests.replica.trio import HOST, Trio
@@ -101,6 +101,13 @@ async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_
     await held_up("write", 1)  # the connection that the crowd used waits for a standby as before
     await database.close()
     peek.terminate()
+
+
+async def test_an_idle_reader_leaves_a_primary_that_has_become_a_standby(trio: Trio) -> None:
+    standby = (await trio.healthy())[1]
+    async with Store(database := PostgresDatabase(Servers(trio.nodes, trio.identity))):
+        database._pool.primary = Primary(trio.nodes[standby], 1)
+        assert [tuple(row) for row in await database.read("SELECT 7")] == [(7,)]
 
 
 async def test_a_former_primary_confirms_nothing_until_it_is_rewound(trio: Trio) -> None:

@@ -40,8 +40,11 @@ _DIALECT = {
     "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",
     "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",
 }
-_BARRIER = "SELECT pg_logical_emit_message(true, 'enbanc', '')"
-"""The smallest write. It commits only once a standby holds everything that came before it."""
+_BARRIER = "SELECT txid_current(), pg_logical_emit_message(true, 'enbanc', '')"
+"""The smallest write. It commits only once a standby holds everything that came before it.
+
+A standby refuses the first call with a code that says why, and the second only as an internal error.
+"""
 _FROZEN_S = 5.0
 """The server undoes a transaction whose node has been silent so long, so that its locks hold nobody up."""
 _SLOWEST_BYTES_PER_S = 100_000
