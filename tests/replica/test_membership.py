@@ -17,7 +17,7 @@ from tests.store.samples import ROSTER
 
 
 def settings(nodes: str) -> MagicMock:
-    return MagicMock(nodes=list(nodes), node="a")
+    return MagicMock(nodes=list(nodes), node=nodes[0])
 
 
 def started(tmp_path: Path) -> tuple[Membership, MagicMock]:
@@ -32,10 +32,22 @@ async def test_settings_may_lag_by_any_change_and_only_a_new_list_overrides(tmp_
     for members in first, second:
         assert await membership.adopt(members)
     assert [recall(settings(nodes), disk) for nodes in ("abc", "dba", "ade")] == [second] * 3
-    assert recall(settings("axy"), disk) == Members.of("axy")
+    assert recall(settings("adx"), disk) == Members.of("adx")
     removed = second.forced("def", 1)
     assert await membership.adopt(removed)
     assert recall(settings("axy"), disk) == removed
+
+
+async def test_an_edit_takes_no_node_away_from_a_majority(tmp_path: Path) -> None:
+    """With two newcomers it would choose a second primary."""
+    membership, disk = started(tmp_path)
+    assert recall(settings("axy"), disk) == Members.of("axy")
+    await membership.confirm(MagicMock())
+    assert recall(settings("axy"), disk) == Members.of("abc")
+    for moved in "abx", "xyz":
+        assert recall(settings(moved), disk) == Members.of(moved)
+    await Membership(settings("xyz"), disk, MagicMock(members=Members.of("xyz"))).confirm(MagicMock())
+    assert recall(settings("abc"), disk) == Members.of("abc")
 
 
 async def test_another_databases_members_are_not_adopted(tmp_path: Path) -> None:

@@ -168,6 +168,7 @@ class Node:
         self._serving = serving
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
+            tasks.create_task(self.membership.confirm(member))
             tasks.create_task(self.membership.lead(member))
             tasks.create_task(self._seating.guard(member))
             tasks.create_task(keeper.run(recovery))

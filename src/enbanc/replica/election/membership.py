@@ -13,7 +13,7 @@ from enbanc.files import write_private
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election import rules as election
 from enbanc.replica.election.member import RIVALS, Member
-from enbanc.replica.election.members import Members
+from enbanc.replica.election.members import CONFIGURED, Members
 from enbanc.replica.health.status import POLL_S, Peers, newest_members
 from enbanc.replica.postgres.disk import Disk
 
@@ -30,10 +30,17 @@ class _Kept(msgspec.Struct):
 
 
 def recall(config: StoreConfig, disk: Disk) -> Members:
-    """What the disk says, unless `nodes` has been edited to something new, as when all have moved."""
-    kept = _read(disk)
-    if kept and (kept.removed or frozenset(config.nodes) in kept.lists):
-        return kept.members
+    """What the disk says, unless `nodes` has been edited to something new, as when all have moved.
+
+    An edit cannot take a node away from a majority, which could be serving the same clients without it.
+    """
+    if kept := _read(disk):
+        if kept.removed or (kept.members.version != CONFIGURED and frozenset(config.nodes) in kept.lists):
+            return kept.members
+        staying = {index for index, node in kept.members.nodes.items() if node in config.nodes}
+        if kept.members.index(config.node) is not None and not kept.members.quorum(staying):
+            log.warning("`nodes` lacks a majority of the members, and waits for `enbanc store members`")
+            return kept.members
     return Members.of(config.nodes)
 
 
@@ -67,6 +74,17 @@ class Membership:
                 log.error(RIVALS)
                 return False
             return await self._keep(members)
+
+    async def confirm(self, member: Member) -> None:
+        """Records a list that comes from the settings, once it has led to a primary."""
+        while not (member.reign or member.source):  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
+        while True:
+            async with self._lock:
+                members, kept = self._peers.members, await asyncio.to_thread(_read, self._disk)
+                if (kept and kept.members == members) or await self._keep(members):
+                    return
+            await asyncio.sleep(_RETRY_S)
 
     async def begin(self, member: Member, wanted: Sequence[str]) -> bool:
         """Whether this node is primary, and is now bringing these members about."""

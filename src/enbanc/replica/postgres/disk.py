@@ -24,6 +24,7 @@ from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import Process, ProgramFailed, Programs
 from enbanc.wire import address
 
+MEMBERS = "members.json"
 _POLL_S = 0.1
 _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
 """Left alone, a program that only reads takes two hours to learn that its server has gone."""
@@ -73,7 +74,7 @@ class Disk:
         """Patroni must remove this file to promote, and only winning an election creates it."""
         self.set_aside = folder / "postgres.damaged"
         """The last database that was found damaged. Nothing reads it again."""
-        self.members = folder / "members.json"
+        self.members = folder / MEMBERS
         self.parked = folder / "parked.zip"
         self._incoming = folder / "postgres.new"
         self._complete = folder / "postgres.ready"
