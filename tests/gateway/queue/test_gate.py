@@ -117,3 +117,13 @@ def test_sessions_that_a_coordinator_holds_back_still_count_as_their_users_turns
     model.gate.waiters.renew(0, [heavy, light], to_the_end=True)
     held_back = {row.id for row in owned if row.user == "heavy"}
     assert model.gate.review(0, owned, [], held_back, lambda _: True).start == [light]
+
+
+def test_bulk_work_with_long_prompts_reads_only_for_its_share_of_the_time_beside_a_lawyer() -> None:
+    model = Model()
+    model.submit(length=10**6)
+    model.run(5)
+    for _ in range(300):
+        model.submit("bulk", prompt=16_000, length=30, tier=Tier.BULK)
+    model.run(300)
+    assert 0.02 < model.read * model.token_s / 300 < 0.04

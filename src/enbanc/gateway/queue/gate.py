@@ -94,6 +94,8 @@ class Gate:
         self._forecast = Forecast(tuning.headroom * config.speed_floor)
         self._lawyers, self._bulk = (_Band(self.waiters.line((), (), (), bulk=x)) for x in (False, True))
         self._owned = 0
+        self._bulk_debt = 0.0
+        """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
         self._before: dict[str, Open] = {}
         self._flooders: set[str] = set()
         self._arrivals = deque[str](maxlen=_ARRIVALS)
@@ -188,12 +190,15 @@ class Gate:
             turns = band.running + band.resting
             band.line = self.waiters.line(turns, self._flooders, served, bulk=band is self._bulk)
         self._owned = len(owned)
+        if self._bulk_debt and (token_s := self._forecast.token_s):
+            self._bulk_debt -= self._tuning.bulk_share * (now - self._now) / token_s
         self._learn(now, owned, readers)
         if self._lawyers.running or self._lawyers.waiting:
             self._lawyer_at = now
         if len(self._lawyers.running) <= LEAST_SESSIONS and not self._lawyers.waiting:
             self._idle_at = now
         stop = self._make_way()
+        self._bulk_debt = 0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread)
         start = self._call(self._lawyers)
         return Moves(start + ([] if self._lawyers.waiting else self._call(self._bulk)), stop)
 
@@ -264,9 +269,8 @@ class Gate:
         if self._owned >= self._config.max_sessions:
             return False
         if band is self._bulk and not self._is_quiet:
-            return sessions < self._bulk_places() and band.unread < forecast.tokens_in(
-                self._tuning.bulk_share
-            )
+            debt = max(band.unread, self._bulk_debt)
+            return sessions < self._bulk_places() and debt < forecast.tokens_in(self._tuning.bulk_share)
         if sessions < LEAST_SESSIONS or not self._config.speed_floor:
             return True
         aim = forecast.aim * (
