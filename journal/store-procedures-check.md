@@ -52,7 +52,7 @@ The barrier now begins with a call that is refused as read-only.
 | --- | --- |
 | The lawyers retry `draining` | As strict. The manual promises that code, and the waits and tokens are checked as before |
 | Indexes are rebuilt, and empty last pages dropped, before the harm | As strict. No assertion changed, and both make the fault land |
-| `answers` ignores `place` | Needed, but a repaired session could have stayed queued for ever. `recovers` now waits until none is |
+| `answers` ignores `place`, and now `wait_s` | Needed, but a repaired session could have stayed queued for ever. `recovers` now waits until none is |
 | Requests are held up before they are saved, and no longer in the queue | As strict for that race, but nothing then queued across a revocation or a change of roster. Two new tests do, and found no fault |
 | The model of elections, for five nodes and changes | As strict for three: the same seeds, weights and faults, and it must catch the same weaker rules |
 
