@@ -58,6 +58,9 @@ _FORGIVING_S = 1.0
 """While there are other users, forgiving a burst takes this long, since a hog shows only after seconds."""
 _ALL_HERE = 0.85
 """With this part of a user's spending, a coordinator takes it that it has all. A gateway's word is late."""
+_MODEST_SHARE, _MODEST_BURSTS = 0.2, 4
+"""A user who is known to spend less than that in the whole cluster has a burst so many times as large. The
+busiest ordinary one often has twice her usual share at one coordinator, since her templates lead there."""
 _NOBODY = Spenders(0, {})
 
 _SEAT = np.dtype(
@@ -147,14 +150,14 @@ class Fairness:
 
     def must_wait(self, user: int) -> bool:
         """A prompt cannot be taken back, so even a user who is alone has only so much waiting to be read."""
-        seats, burst = self._seats, self._burst
+        seats, burst = self._seats, self._burst_of(user)
         if self._debt(user) > _WAIT * burst:
             self._forgive()
             if self._debt(user) > _WAIT * burst:
                 return True
         sizes = self._trees.trunks.size[: len(seats)]
         unread = (seats["user"] == user) & (seats["prompt"] == sizes)
-        return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * burst)
+        return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * self._burst)
 
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
         """Charge for reading the session's text. `k` is a deposit, so few long lists start at once."""
@@ -217,13 +220,17 @@ class Fairness:
         return [
             slot
             for user, tokens in spent.items()
-            if tokens > earned and self._list_debt(user) > _PARK * self._burst
+            if tokens > earned and self._list_debt(user) > _PARK * self._burst_of(user)
             for slot in self._longest_served(user, live, 1 - earned / tokens)
         ]
 
     @property
     def _burst(self) -> float:
         return max(self._tuning.burst_s * self._recent / _MEMORY_S, self._tuning.least_burst)
+
+    def _burst_of(self, user: int) -> float:
+        modest = self._spenders.shares.get(user, 1) < _MODEST_SHARE
+        return self._burst * (_MODEST_BURSTS if modest else 1)
 
     def _names_others(self, spenders: Spenders) -> bool:
         """Whether a user here has company in the cluster."""
@@ -266,7 +273,7 @@ class Fairness:
         return max(self._accounts[user].lists_clear_at - self._level, 0)
 
     def _standing(self, user: int) -> tuple[float, float, float]:
-        burst = self._burst
+        burst = self._burst_of(user)
         need = min(max((_PARK - self._list_debt(user) / burst) / (_PARK - _SHRINK), _LEAST_NEED), 1)
         urgency = max(self._debt(user) / burst, 1) ** -_YIELDING
         voices = self._share * len(self._present) if self._share < 1 else math.inf
