@@ -52,6 +52,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 | [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
+| [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 
 ## The first scheduler
@@ -84,6 +85,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [nucleus](nucleus.md) | `top_p` and long prefixes are cheap in the stand-ins | Yes |
 | [transformers](transformers.md) | A network runs in one fixed order of arithmetic, so its bits never vary | The arithmetic; [traced-networks](traced-networks.md) replaced how it runs |
 | [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes; the [fingerprint](bug-wrong-6-fingerprint.md) now covers that record |
+| [architectures](architectures.md) | Windows are read from masks, routers are traced, and LongRoPE has a cache for each set of factors | Yes |
+| [16-bit-state](16-bit-state.md) | Keys and values are float16, and old fingerprints keep float32 | Yes |
 | [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
 | [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
 | [model-folders](model-folders.md) | Everything in a folder is used or refused, and the check shows the loss | Yes |
@@ -94,7 +97,10 @@ and a cause of several bugs is filed under one of them, to which the others link
 | Entry | Decides | Still so? |
 | --- | --- | --- |
 | [streams](streams.md) | aiohttp serves streams from one list for each session | Yes |
-| [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | Yes, but [fair-shares](fair-shares.md) replaced the engine's half |
+| [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
+| [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | Yes |
+| [waiting](waiting.md) | White space keeps requests alive, and one that is sent again takes over its sessions | Yes |
+| [batches](batches.md) | Session ids that spell their file and line make each line run once | Yes |
 | [shares](shares.md) | Users share a gateway's time and memory | Yes |
 | [responses](responses.md) | The Responses API has one event for each token, so it resumes anywhere | Yes |
 | [tidying](tidying.md) | The gateway tidies text prompts, and the first token is drawn again until it brings a trailing space | Yes |
@@ -125,6 +131,9 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
 | [takeovers-back-off](takeovers-back-off.md) | Circles of takeovers end, and real ones are no slower | Yes |
 | [inventory](inventory.md) | A read proves that it is whole, and a repair brings back only what the inventory lists | Yes |
+| [shared-damage](shared-damage.md) | A damaged node that no election can do without is reprieved | Yes |
+| [offsite](offsite.md) | Unfinished log is shipped in parts, and the archive's key comes from the authority | Yes |
+| [members](members.md) | Members change by a joint step, and a clean restart needs no full set | Yes |
 | [archive](archive.md) | Each store node keeps an archive, in which lost rows are found by bisection | Yes |
 | [unverified-outcomes](unverified-outcomes.md) | A record of transactions that cannot be checked is compared with the other nodes' | Yes |
 

@@ -50,8 +50,8 @@ class Forecast:
         """As measured since the cluster was last unpressed."""
         self._best_output, self._pressed_s, self._proven = 0.0, 0.0, False
         self._tokens = self._writing_s = self._sessions_s = self._time_s = 0.0
-        """These sums fade with time, as do the next three."""
-        self._written = self._ended = 0.0
+        """These sums fade with time, as do the next."""
+        self._written = self._ended = self._usual_output = 0.0
         self._read_s: dict[str, float] = {}
         self._token_s: dict[str, float] = {}
         """By firm: the time of all its servers together."""
@@ -77,6 +77,11 @@ class Forecast:
             return self._output
         guess = min(self._most_output, _FIRST_SESSIONS * max(self._aim.wanted, 1))
         return max(0 if self._proven else guess, self._best_output)
+
+    @property
+    def lasting_output(self) -> float:
+        """For a wait of minutes, which a few slow seconds say little about."""
+        return max(self.output, self._usual_output)
 
     @property
     def _most_output(self) -> float:
@@ -137,6 +142,7 @@ class Forecast:
     def note_ends(self, ended: int, tokens: int, passed_s: float) -> None:
         fading = math.exp(-passed_s / _LENGTH_S)
         self._written, self._ended = self._written * fading + tokens, self._ended * fading + ended
+        self._usual_output += (1 - fading) * (self.output - self._usual_output)
 
 
 def _together(times_s: list[float]) -> float:

@@ -290,7 +290,7 @@ class Gate:
         forecast, lawyers = self._forecast, self._lawyers
         place = max(ahead - band.started, 0) + fresh + 1
         places = min(self._config.max_sessions, self._bulk_places() if band is self._bulk else math.inf)
-        output = min(forecast.output, places * (forecast.speed or math.inf))
+        output = min(forecast.lasting_output, places * (forecast.speed or math.inf))
         sessions = place + band.line.sessions(ahead) - ahead
         wait_s = sessions * forecast.length / output + band.line.unread(ahead) * forecast.token_s
         if band is lawyers or not lawyers.waiting:
