@@ -58,9 +58,9 @@ _FORGIVING_S = 1.0
 """While there are other users, forgiving a burst takes this long, since a hog shows only after seconds."""
 _ALL_HERE = 0.85
 """With this part of a user's spending, a coordinator takes it that it has all. A gateway's word is late."""
-_MODEST_SHARE, _MODEST_BURSTS = 0.2, 4
-"""A user who is known to spend less than that in the whole cluster has a burst so many times as large. The
-busiest ordinary one often has twice her usual share at one coordinator, since her templates lead there."""
+_MODEST_SHARE, _MANY_USERS, _MODEST_BURSTS = 0.2, 16, 4
+"""A user who spends less than that share in the whole cluster, among so many, has a burst so many times as
+large. The busiest ordinary one often has far more than her usual share at one coordinator."""
 _NOBODY = Spenders(0, {})
 
 _SEAT = np.dtype(
@@ -229,7 +229,7 @@ class Fairness:
         return max(self._tuning.burst_s * self._recent / _MEMORY_S, self._tuning.least_burst)
 
     def _burst_of(self, user: int) -> float:
-        modest = self._spenders.shares.get(user, 1) < _MODEST_SHARE
+        modest = self._spenders.users >= _MANY_USERS and self._spenders.shares.get(user, 1) < _MODEST_SHARE
         return self._burst * (_MODEST_BURSTS if modest else 1)
 
     def _names_others(self, spenders: Spenders) -> bool:
