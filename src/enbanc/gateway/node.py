@@ -21,6 +21,7 @@ from enbanc.gateway.app import build
 from enbanc.gateway.batches.runner import Runner, sweep
 from enbanc.gateway.context import Gateway
 from enbanc.gateway.http import https
+from enbanc.gateway.http.accepting import SteadySite
 from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.reading import retention
 from enbanc.memory import collect_on_growth, return_freed_memory
@@ -135,6 +136,7 @@ async def _listen(gateway: Gateway, secure: https.Https | None) -> web.AppRunner
             for _ in range(_ACCEPTS_A_TURN - 1):
                 twin = socket.socket(fileno=os.dup(listener.fileno()))
                 await web.SockSite(runner, twin, backlog=_BACKLOG, ssl_context=context).start()
+            await SteadySite(runner, socket.socket(fileno=os.dup(listener.fileno())), context).start()
     except OSError as error:
         await runner.cleanup()
         raise ConfigError(f"listen: cannot serve on {listen}: {error.strerror}") from None
