@@ -87,6 +87,10 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes; the [fingerprint](bug-wrong-6-fingerprint.md) now covers that record |
 | [architectures](architectures.md) | Windows are read from masks, routers are traced, and LongRoPE has a cache for each set of factors | Yes |
 | [16-bit-state](16-bit-state.md) | Keys and values are float16, and old fingerprints keep float32 | Yes |
+| [integer-weights](integer-weights.md) | 8- and 4-bit weights whose sums are the same in any order | Yes |
+| [lazy-loading](lazy-loading.md) | A model loads without a second copy of its weights | Yes |
+| [kept-rows](kept-rows.md) | A back end may select its own lists, and the check holds it to the rule | Yes |
+| [lookahead](lookahead.md) | A lone session begins its next pass while the coordinator decides | Yes |
 | [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
 | [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
 | [model-folders](model-folders.md) | Everything in a folder is used or refused, and the check shows the loss | Yes |
@@ -149,5 +153,6 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 | A record |
 | [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive | A record |
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
+| [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
 | [deployment](deployment.md) | What went wrong in following the deployment guide | A record |
