@@ -154,5 +154,6 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive | A record |
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
 | [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it | A record |
+| [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
 | [deployment](deployment.md) | What went wrong in following the deployment guide | A record |

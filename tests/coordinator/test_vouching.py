@@ -11,7 +11,7 @@ from enbanc.coordinator.firms.panel import Panel, Seat
 from enbanc.coordinator.placement.states import State
 from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
-from enbanc.gateway.routes.metrics import paused
+from enbanc.gateway.status.gauges import paused
 from enbanc.wire.feed import SILENCE_S, Status
 from enbanc.wire.feeds import Feeds
 from tests.coordinator.court import Court

@@ -280,13 +280,13 @@ async def test_an_unused_hide_stays_out_of_another_matter_and_can_be_released(ri
 async def test_a_resumed_response_keeps_none_of_its_sessions_terms(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    held: list[Session] = []
+    held: list[list[Session]] = []
     following = routes.following
-    monkeypatch.setattr(routes, "following", lambda *given: held.extend(given[1]) or following(*given))
+    monkeypatch.setattr(routes, "following", lambda *given: held.append(given[1]) or following(*given))
     session = await rig.user.create(PROMPT, mask={"hide": ["elk"], "release": ["kite"]})
     async with rig.user.request("GET", f"/v1/responses/{session}?stream=true") as answer:
         assert answer.status == 200
-    assert [each.masking.terms for each in held] == [Terms()]
+    assert [each.masking.terms for each in held[0]] == [Terms()]
 
 
 async def test_a_retry_may_spell_out_that_a_continuation_is_masked(rig: Rig) -> None:

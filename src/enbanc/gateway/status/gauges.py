@@ -23,7 +23,7 @@ class Gauges(NamedTuple):
         waiting_tokens = sum(each.unread for each in gate.waiters.sessions.values())
         return cls(
             sessions=sum(status.sessions for status in statuses),
-            paused=_paused(statuses),
+            paused=paused(statuses),
             queued=len(unread) + gate.waiting,
             queued_tokens=sum(each.tokens for each in unread) + waiting_tokens,
             held_back=sum(each.held_back for each in unread) + outlook.bulk_waiting,
@@ -31,7 +31,7 @@ class Gauges(NamedTuple):
         )
 
 
-def _paused(statuses: Iterable[Status]) -> int:
+def paused(statuses: Iterable[Status]) -> int:
     """The sessions of rosters that lack a firm, and those paused for a reason of their own."""
     total = 0
     for status in statuses:
