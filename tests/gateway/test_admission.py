@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.gateway.cluster.coordinators import Coordinators
+from enbanc.gateway.queue.forecast import Forecast
+from enbanc.gateway.queue.gate import Gate
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store.tables.accounts import key_id
 from enbanc.wire.feed import Cancel
@@ -99,6 +101,17 @@ async def test_a_full_queue_refuses_at_once_and_cancelling_leaves_it(rig: Rig) -
     await queued(rig, user, 0)
     third = await user.create()
     assert [lease.session for lease in await rig.store.ledger.leases()] == [first, third]
+
+
+async def test_a_long_wait_is_refused_only_once_the_queue_has_been_measured(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Forecast, "length", 1e12)
+    user = await rig.client("Ada", await rig.only_gateway(max_sessions=1, queue_wait_s=30_000))
+    for _ in range(3):
+        await user.create()
+    monkeypatch.setattr(Gate, "queue_age_s", 1001)
+    await user.call("POST", "/v1/sessions", 429, json={"prompt": "The"})
 
 
 async def test_sessions_started_on_other_gateways_count(rig: Rig) -> None:

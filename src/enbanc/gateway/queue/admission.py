@@ -32,6 +32,8 @@ _RESTS = 20
 """A review is followed by at least this multiple of the time for which it held the event loop."""
 _PAGE, _NEWEST = 500, 2000
 _FIRST_REVIEW_S = 2.0
+_MEASURING = 1 / 30
+"""Until a queue has lasted this share of the longest wait, its speed is a guess, and refuses nobody."""
 _SPREAD_S = 5
 """Added to Retry-After at random, so that those refused together do not return together."""
 
@@ -105,7 +107,8 @@ class Admission:
             return None
         config, (own, everybody) = self._config, self.gate.company(session)
         place, wait_s, _ = position or (1, 0.0, False)
-        excess_s = 0 if session.tier == Tier.BULK else wait_s - config.queue_wait_s
+        measured = self.gate.queue_age_s >= _MEASURING * config.queue_wait_s
+        excess_s = wait_s - config.queue_wait_s if measured and session.tier != Tier.BULK else 0
         if position and (own >= config.queue_per_user or everybody >= config.max_queued):
             excess_s = max(excess_s, wait_s / place, 1)
         if excess_s <= 0:

@@ -93,7 +93,7 @@ class Gate:
         self._config, self._tuning = config, tuning
         self._forecast = Forecast(tuning.headroom * config.speed_floor)
         self._lawyers, self._bulk = (_Band(self.waiters.line((), (), (), bulk=x)) for x in (False, True))
-        self._owned = 0
+        self._owned, self._queued_at = 0, math.inf
         self._bulk_debt = 0.0
         """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
         self._before: dict[str, Open] = {}
@@ -104,6 +104,11 @@ class Gate:
     @property
     def waiting(self) -> int:
         return len(self.waiters.sessions) + self._lawyers.newcomers.total() + self._bulk.newcomers.total()
+
+    @property
+    def queue_age_s(self) -> float:
+        """For how long somebody has been waiting."""
+        return max(self._now - self._queued_at, 0)
 
     def outlook(self) -> Outlook:
         lawyers, bulk = self._lawyers, self._bulk
@@ -197,6 +202,7 @@ class Gate:
             self._lawyer_at = now
         if len(self._lawyers.running) <= LEAST_SESSIONS and not self._lawyers.waiting:
             self._idle_at = now
+        self._queued_at = min(self._queued_at, now) if self.waiting else math.inf
         stop = self._make_way()
         self._bulk_debt = 0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread)
         start = self._call(self._lawyers)
