@@ -81,21 +81,21 @@ class Tuning:
     """A pass reads prompts for at most this multiple of its fixed time."""
 
     # Who needs speed most: policy/need.py
-    aim: float = 0.88
+    aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""
     caution: float = 0.7
     """The aim is lower by this many standard deviations of each forecast, where lengths are uncertain.
     An aim that most sessions cannot reach would spread the help over all of them."""
-    margin_s: float = 1.3
+    margin_s: float = 1.6
     """Kept in hand for the last commit, which waits for every firm although one may be stalled."""
-    steepness: float = 3.7
+    steepness: float = 4.2
     """Need is e to the power of this times a session's lateness, as a share of the time that it has left."""
     most_early: float = 0.6
     most_late: float = 0.58
     """Limits on that share: a session that is ahead keeps moving, and a hopeless one does not take all."""
-    favour: float = 0.72
+    favour: float = 0.88
     """A session that needs more than most has the price over its need, to this power, as its bar."""
-    depth: float = 0.25
+    depth: float = 0.3
     """For the others the depth of a tree, as -log(bar), shrinks with need to this power."""
     written_cost: float = 2
     """A token that is written takes as much of a firm's time as this many of a prompt."""

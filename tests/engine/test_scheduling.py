@@ -163,7 +163,7 @@ def drafted(lengths, users=None, tuning=None, first_seed=0):
 @pytest.mark.parametrize("seed", range(0, 400, 100))
 def test_short_sessions_go_faster_at_the_cost_of_long_ones(seed):
     mixed, alike = drafted([60] * 4 + [390] * 8, first_seed=seed), drafted([390] * 12, first_seed=seed)
-    assert sum(mixed[:4]) > 1.1 * sum(alike[:4])
+    assert sum(mixed[:4]) > 1.2 * sum(alike[:4])
     assert sum(mixed[4:]) < 0.9 * sum(alike[4:])
 
 
