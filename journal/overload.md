@@ -53,3 +53,24 @@ By share of the open sessions alone, the busiest ordinary user becomes a flood a
 ## Bulk work
 
 It could have kept whatever leaves the lawyers 30 tokens/s. That takes half of the speed of a few lawyers, and the promise is that it uses only what they leave. It keeps 3% of the places.
+Beside `peak` the lawyers had 18.97, and the batch 591 tokens/s. Alone it had 18,122. Both runs came before b5cea01, which holds its reading to 3% too.
+
+## On 24 firms, the gateway was the limit
+
+`bench overload --capacity 14`, one run each. Tokens/s in all, and the slowest 1% after the first token:
+
+| Source | 1.5 times | 3 times | 10 times |
+| --- | --- | --- | --- |
+| The gate and the queue (80bbade) | 8,312; 12.2 | 9,210; 12.7 | 6,057; 12.6 |
+| Waiting streams not polled, and commits bunched (fb28716). Its host was starved, by 847 s | 3,300; 10.8 | 7,152; 10.6 | 4,750; 10.9 |
+| Connections accepted at a least rate, and starts paced (near 32266bd) | 8,431; 11.9 | 9,420; 11.8 | 7,963; 11.9 |
+
+My first guess for the fall at 10 times was that warm texts had stopped passing. But the counts did not add up: about 3,500 sessions had no answer at all, which is nearly the listening backlog of 4,096.
+uvloop accepts one connection a descriptor in each turn. A cancellation needs a new connection, so it waited behind them, and its session kept its place. On a starved machine the measured length of a session rose to 6,900 tokens.
+Accepting faster, alone, made turns last seconds there, so starts now pass a door. Bunching was not measured by itself, and may gain nothing.
+
+The last row is still 85% of the best, and about 2,500 requests were still unanswered. Six sessions failed for the client. I believe that their streams got a 429, and did not confirm it.
+Tokenizing was a quarter of the gateway's samples, so a process for it, or a second gateway, is the next thing to try.
+The step at 3 times may also flatter the best: redrafts pass, so it can have more than its share of them.
+
+The burst's "15 s against 108" is no miracle. Fair turns serve newcomers first, and leave the backlog with the few busiest users, whom a 90th percentile misses.

@@ -79,6 +79,21 @@ The shipped constants (9c9989d) are `read_share` 0.45, `least_reading` 0.25 and 
 So the Transformers back end tests given states once, when it first uses them: it computes the last token again, and reads the text if a bit differs. That catches other weights and damage to any earlier state below the top layer.
 It misses damage to the top layer alone, and a sender that computed the last token from its own damaged cache. Those show only when two servers score one position.
 
-## Not done
+## Slower networks, and real state
 
-- Networks of 10 and 5 Gbit/s were not timed. The tests show only that a slow one ends in reading.
+Single runs of bb60af4 gave `peak` 19.9, 17.6 (a busy host), 17.3 and 16.0 at 25, 10, 5 and 0 Gbit/s. e57d2b1 has 15.5.
+On a quiet machine a pair of real servers carried 10.0 to 10.2 Gbit/s, with the sender's passes 8 to 13% longer and the receiver's 10 to 12%. The aim was 5%. Their processor time rose as much, so I suspect shared caches and memory, not the interpreter lock.
+
+## A second search of the constants
+
+Fifty simulated runs with eight firms each drew twelve constants from two levels, and I fitted a line. The change in the mean of the slowest 2.5% on `peak`, from the low level to the high one, with an error of 1%:
+
+| `price` | `aim` | `caution` | `margin_s` | `steepness` | `favour` | `depth` | `spacing` | `patience` | `linger` | `keep` | `read_share` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.7, 1 | 0.86, 0.98 | 0.4, 1 | 1, 1.8 | 3.6, 5.5 | 0.7, 1.05 | 0.2, 0.4 | 0.3, 0.42 | 0.01, 0.026 | 0.25, 0.55 | 0.08, 0.3 | 0.35, 0.55 |
+| -1.6% | -2.0 | -0.3 | -1.6 | -3.1 | -3.2 | -1.1 | 0 | 0.8 | 0.7 | -0.7 | -1.5 |
+
+So I expected about 4% from flatter need (e664d54). The cluster gave 19.85, 19.75 and 20.04, in turn with 19.91, 20.20 and 20.20 without it, and I took it back. Its first tokens were a little sooner: 1.17, 1.14 and 1.10 s against 1.22, 1.25 and 1.13.
+
+The search's real find was in its outliers. `workday` with seed 3 had slow first tokens of 4 to 14 s whatever the constants. All were the busiest user's, whom a coordinator held back as [over her share](fair-shares.md).
+She now has four times the burst while her share of the whole cluster is under a fifth. In a simulation with three firms, which had the flatter need too, the first token's p99 went from 5.8 to 1.5 s. The cluster then gave 1.69 s with that seed.
