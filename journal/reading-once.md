@@ -94,6 +94,7 @@ Fifty simulated runs with eight firms each drew twelve constants from two levels
 | -1.6% | -2.0 | -0.3 | -1.6 | -3.1 | -3.2 | -1.1 | 0 | 0.8 | 0.7 | -0.7 | -1.5 |
 
 So I expected about 4% from flatter need (e664d54). The cluster gave 19.85, 19.75 and 20.04, in turn with 19.91, 20.20 and 20.20 without it, and I took it back. Its first tokens were a little sooner: 1.17, 1.14 and 1.10 s against 1.22, 1.25 and 1.13.
+Elsewhere it was worse. At 271cdbb `small-drafter` gave 21.69, 21.21 and 20.54, in turn with e57d2b1's 21.78, 22.22 and 21.59. `two-servers` gave 14.03, 13.29 and 13.76, and 18 sessions were queued in one of those runs.
 
 The search's real find was in its outliers. `workday` with seed 3 had slow first tokens of 4 to 14 s whatever the constants. All were the busiest user's, whom a coordinator held back as [over her share](fair-shares.md).
 She now has four times the burst while her share of the whole cluster is under a fifth. In a simulation with three firms, which had the flatter need too, the first token's p99 went from 5.8 to 1.5 s. The cluster then gave 1.69 s with that seed.

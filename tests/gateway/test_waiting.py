@@ -224,6 +224,8 @@ async def test_a_waiter_holds_no_prompt_and_is_not_polled(
         assert await held_after(4) - before < 4 * len(prompt)
         monkeypatch.setattr(Sessions, "progress", lambda self, ids: polled.update(ids) or progress(self, ids))
         newest = (await rig.user.get("/v1/sessions"))["data"][1]["id"]
+        await heartbeats(rig, newest, 2)  # It is polled until admission has found it in the store.
+        polled.clear()
         await heartbeats(rig, newest, 3)
         assert newest not in polled
 

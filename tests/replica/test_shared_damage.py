@@ -51,15 +51,27 @@ async def test_a_page_that_vacuum_cut_off_on_every_node_comes_back(trio: Trio, r
     reads, _ = await populate(rig)
     right, since = await answers(reads), trio.logs().count(REWRITING)
     primary, [file] = await files_of(trio, "pages")
-    with contextlib.ExitStack() as stack:
-        for index in range(3):
-            stack.enter_context(processes.held(trio.tree(index)[0].pid))
-        size = (path := trio.folder(primary) / file).stat().st_size
-        blank(path)
-        async with asyncio.timeout(60):
-            while any((trio.folder(index) / file).stat().st_size == size for index in range(3)):
-                await evict(trio, primary)
-                await vacuum(trio, primary, "(DISABLE_PAGE_SKIPPING, TRUNCATE) pages")
+    size = (trio.folder(primary) / file).stat().st_size
+
+    def is_cut(index: int) -> bool:
+        return (trio.folder(index) / file).stat().st_size != size
+
+    async def cut() -> None:
+        while not is_cut(primary):
+            await evict(trio, primary)
+            await vacuum(trio, primary, "(DISABLE_PAGE_SKIPPING, TRUNCATE) pages")
+
+    with processes.held(trio.tree(primary)[0].pid), contextlib.ExitStack() as standbys:
+        for index in {0, 1, 2} - {primary}:
+            standbys.enter_context(processes.held(trio.tree(index)[0].pid))
+        blank(trio.folder(primary) / file)
+        async with asyncio.timeout(60), asyncio.TaskGroup() as group:
+            cutting = group.create_task(cut())
+            while not all(map(is_cut, range(3))):
+                if is_cut(primary) and "through a relay" in trio.logs():
+                    cutting.cancel()
+                    standbys.close()  # On a slow disk, their log comes through those processes.
+                await asyncio.sleep(0.1)
     await recovers(trio, reads, right)
     assert trio.logs().count(REWRITING) > since
 
