@@ -29,6 +29,16 @@ class Queued(msgspec.Struct, frozen=True):
     """The expected seconds until it starts. None once it only waits for the firms to read its prompt."""
 
 
+class Reading(msgspec.Struct, frozen=True):
+    """How far the slowest firm has read a long prompt. Like `Queued`, only a reader who asks is told."""
+
+    read: int
+    total: int
+    """Both are tokens. `read` includes those that were cached."""
+    wait_s: int | None
+    """The expected seconds until it is read, once that can be told."""
+
+
 class Done(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last event. Its `text` was held back until now, and ends the session's text."""
 

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from enbanc.domain.evaluation import Stance
+from enbanc.domain.events import Reading
 from enbanc.domain.session import Session
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
@@ -133,6 +134,8 @@ class Status(msgspec.Struct, tag=2):
     """What each active user's sessions here have lately cost the firms, in tokens."""
     spans: dict[str, Span] = {}
     """For each roster, the positions at whose servers it would keep a new session."""
+    reading: dict[str, Reading] = {}
+    """The sessions whose long prompts the firms are reading. They are not in `queue`."""
 
 
 class Nudge(msgspec.Struct, tag=3):
