@@ -22,6 +22,7 @@ async def test_a_session_shows_its_text_and_every_setting_used(rig: Rig) -> None
         "waiting_for": [],
         "place": None,
         "wait_s": None,
+        "reading": None,
         "roster": rig.puppet.roster.id,
     }
     expected |= {"text": " shall pay", "tokens": rig.spell("shall pay."), "seed": created["seed"]}

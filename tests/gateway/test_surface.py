@@ -26,6 +26,7 @@ ODDITIES = [
 ]
 BODIES = {
     "/v1/sessions": {"prompt": "The", "stop": ["."], "matter": "m"},
+    "/v1/prefills": {"prompt": "The Licensee", "matter": "Sale"},
     "/v1/masks": {"prompt": "The a", "matter": "m", "mask": {"hide": ["a"], "release": ["b"]}},
     "/v1/completions": {
         "model": "enbanc",

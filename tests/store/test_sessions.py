@@ -103,3 +103,13 @@ async def test_retention_spares_open_and_recent_sessions(store: Store) -> None:
         await store.sessions.cancel(session.id)
     assert await store.sessions.delete_older(1) == 1
     assert [session.id for session in await store.sessions.history("ann")] == [recent.id, running.id]
+
+
+async def test_prefills_are_found_by_their_ids_in_any_collation(store: Store) -> None:
+    prefills = [f"prefill_{digit * 24}" for digit in "0f"]
+    for name in (*prefills, "resp_0", "f0"):
+        await store.sessions.create(request(), session_id=name)
+        await store.sessions.cancel(name)
+    assert [each.id for each in await store.sessions.history("ann")] == ["f0", "resp_0"]
+    assert sorted(await store.sessions.prefills_before("f0")) == prefills
+    assert await store.sessions.delete_prefills_older(1) == 2

@@ -1,8 +1,10 @@
 """`enbanc generate`."""
 
+import math
 import re
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -15,13 +17,25 @@ import typer
 from typer import Argument, Option
 
 from enbanc.cli import remote
-from enbanc.client import ApiError, Client, ClientError, Done, Paused, Queued, Resumed, Session, prompts
+from enbanc.client import (
+    ApiError,
+    Client,
+    ClientError,
+    Done,
+    Paused,
+    Queued,
+    Reading,
+    Resumed,
+    Session,
+    prompts,
+)
 from enbanc.domain.layouts import lay_out
 from enbanc.domain.published import as_if_published, with_published_start
 
 app = typer.Typer()
 
 _LAST_WORDS_S = 10.0
+_READING_EVERY_S = 2.0
 _CONTROL = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 _ENDINGS = {
     "stop": "finished",
@@ -218,7 +232,7 @@ def _published(client: Client, precedent: str) -> str:
 
 
 def _follow(client: Client, session: Session, *, quiet: bool) -> Done:
-    for event in client.stream(session.id, on_queued=_tell_place):
+    for event in client.stream(session.id, on_queued=_tell_place, on_reading=_reading_teller()):
         if isinstance(event, Paused):
             remote.note(f"paused: waiting for {', '.join(event.waiting_for)}")
         elif isinstance(event, Resumed):
@@ -236,6 +250,19 @@ def _follow(client: Client, session: Session, *, quiet: bool) -> Done:
 def _tell_place(queued: Queued) -> None:
     estimate = "" if queued.wait_s is None else f", about {queued.wait_s:,} s to wait"
     remote.note(f"queued: number {queued.place:,}{estimate}")
+
+
+def _reading_teller() -> Callable[[Reading], None]:
+    told_at = -math.inf
+
+    def tell(reading: Reading) -> None:
+        nonlocal told_at
+        if time.monotonic() - told_at >= _READING_EVERY_S:
+            told_at = time.monotonic()
+            estimate = f", about {reading.wait_s:,} s left" if reading.wait_s else ""
+            remote.note(f"reading: {reading.read:,} of {reading.total:,} tokens{estimate}")
+
+    return tell
 
 
 def _write(text: str) -> None:

@@ -3,7 +3,7 @@
 from enbanc.client.api import Client
 from enbanc.client.errors import ApiError, ClientError, Unreachable
 from enbanc.client.shapes import Options, Session, Span, Summary, Worker
-from enbanc.domain.events import Commit, Done, Event, Paused, Queued, Resumed
+from enbanc.domain.events import Commit, Done, Event, Paused, Queued, Reading, Resumed
 from enbanc.domain.search import Match
 from enbanc.domain.turn import Turn
 
@@ -18,6 +18,7 @@ __all__ = [
     "Options",
     "Paused",
     "Queued",
+    "Reading",
     "Resumed",
     "Session",
     "Span",

@@ -14,17 +14,19 @@ from enbanc.client.errors import ClientError, Unreachable
 from enbanc.client.shapes import Batch, Options, Prompt, Session, Span, Summary
 from enbanc.client.sse import EventReader
 from enbanc.client.transport import Patience, Transport
-from enbanc.domain.events import Commit, Done, Event, Paused, Queued, Resumed
+from enbanc.domain.events import Commit, Done, Event, Paused, Queued, Reading, Resumed
 
 _Shape = TypeVar("_Shape")
-_EVENTS: dict[bytes, type[Event | Queued]] = {
+_EVENTS: dict[bytes, type[Event | Queued | Reading]] = {
     b"queued": Queued,
+    b"reading": Reading,
     b"commit": Commit,
     b"paused": Paused,
     b"resumed": Resumed,
     b"done": Done,
 }
 _OnQueued = Callable[[Queued], object] | None
+_OnReading = Callable[[Reading], object] | None
 _PAGE = 200
 _KEY_WITH_VERSION = re.compile(r"[0-9a-f]{32}-seen-([0-9]{1,16})")
 """So that whoever repeats a release with the client's key repeats the version too."""
@@ -72,10 +74,17 @@ class Client:
         self._patience_s = patience_s
         self._on_retry = on_retry
 
-    def generate(self, prompt: Prompt, *, on_queued: _OnQueued = None, **options: Unpack[Options]) -> Session:
+    def generate(
+        self,
+        prompt: Prompt,
+        *,
+        on_queued: _OnQueued = None,
+        on_reading: _OnReading = None,
+        **options: Unpack[Options],
+    ) -> Session:
         """Start a session and wait for its end. `finish_reason` says how it ended."""
         session = self.start(prompt, **options)
-        for _ in self.stream(session.id, on_queued=on_queued):
+        for _ in self.stream(session.id, on_queued=on_queued, on_reading=on_reading):
             pass
         return self.get(session.id)
 
@@ -87,6 +96,16 @@ class Client:
         A release takes back the Hides that she had made when this was called. A call with a key of your own
         may be a repeat, so it takes back only those of the `choices_version` that you give as `seen`.
         """
+        return self._create("/v1/sessions", prompt, idempotency_key, options)
+
+    def prefill(self, prompt: Prompt, **options: Unpack[Options]) -> Session:
+        """Have the firms start reading a contract, ahead of the sessions whose prompts will start with it.
+
+        Its session is in no history. Its stream ends once they have read it.
+        """
+        return self._create("/v1/prefills", prompt, None, options)
+
+    def _create(self, path: str, prompt: Prompt, idempotency_key: str | None, options: Options) -> Session:
         for name, value in options.items():
             if isinstance(value, float) and not math.isfinite(value):  # As null, it would mean the default.
                 raise ClientError(f"{name} must be a finite number")
@@ -104,7 +123,7 @@ class Client:
         if not key.isprintable() or max(key) > "\xff":
             raise ClientError("the idempotency key must be one line of printable Latin-1, as a header is")
         try:
-            return _decode(self._retried("POST", "/v1/sessions", body, {"Idempotency-Key": key}), Session)
+            return _decode(self._retried("POST", path, body, {"Idempotency-Key": key}), Session)
         except ClientError as error:
             error.idempotency_key = key if error.outcome_unknown else None
             raise
@@ -113,15 +132,18 @@ class Client:
         """The version of her choices to hide or release, for `seen` in a `mask`."""
         return _decode(self._retried("POST", "/v1/masks", b'{"prompt": "."}', reads=True), _Masks).version
 
-    def stream(self, session: str, after: int = 0, *, on_queued: _OnQueued = None) -> Iterator[Event]:
+    def stream(
+        self, session: str, after: int = 0, *, on_queued: _OnQueued = None, on_reading: _OnReading = None
+    ) -> Iterator[Event]:
         """The events from output token `after` to `Done`, with no token missed or repeated.
 
-        Leaving the loop does not cancel the session. `on_queued` is called every few seconds of a wait.
+        Leaving the loop does not cancel the session. `on_queued` is called every few seconds of a wait, and
+        `on_reading` as the firms get through a long prompt.
         """
         patience = self._patience()
         while True:
             try:
-                path = f"{_path(session)}/stream?after={after}&queued=1"
+                path = f"{_path(session)}/stream?after={after}&queued=1&reading=1"
                 with self._transport.open("GET", path, timeout_s=self._silence_s) as lines:
                     for event in _events(lines):
                         patience.renew()
@@ -132,6 +154,9 @@ class Client:
                         if isinstance(event, Queued):
                             if on_queued:
                                 on_queued(event)
+                        elif isinstance(event, Reading):
+                            if on_reading:
+                                on_reading(event)
                         elif event is not None:
                             yield event
                         if isinstance(event, Done):
@@ -223,7 +248,7 @@ class Client:
         return Patience(self._patience_s, self._on_retry)
 
 
-def _events(lines: Iterable[bytes]) -> Iterator[Event | Queued | None]:
+def _events(lines: Iterable[bytes]) -> Iterator[Event | Queued | Reading | None]:
     """Each whole server-sent event. A heartbeat, or an event unknown here, is None."""
     reader = EventReader()
     for line in lines:

@@ -5,6 +5,7 @@ from typing import TypedDict
 
 import msgspec
 
+from enbanc.domain.events import Reading
 from enbanc.domain.masks import Masking
 from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, ServiceTier, State
@@ -35,6 +36,7 @@ class Options(TypedDict, total=False):
     clause_start: int | None
     roster: str | None
     mask: bool | Mapping[str, Sequence[str] | int | Mapping[str, int]] | None
+    mask_like: str | None
     preview: str | None
     service_tier: str | None
 
@@ -74,6 +76,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
 class Session(_Overview, frozen=True, kw_only=True):
     place: int | None = None
     wait_s: int | None = None
+    reading: Reading | None = None
     prompt: str
     messages: list[Turn]
     masking: Masking | None = None

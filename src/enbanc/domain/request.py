@@ -18,6 +18,7 @@ from enbanc.domain.layouts import is_revision
 from enbanc.domain.masks import AskedTerms
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
+from enbanc.domain.session import PREFILL
 from enbanc.domain.settings import SEAM_RULE, Reconstruction, Settings
 from enbanc.domain.turn import TemplateKwargs, Turn, today
 
@@ -99,6 +100,8 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
     rule: int | None = None
     """The decoding rule of a session that is to be replayed. None is the newest that fits."""
     parent: Id | None = None
+    mask_like: Id | None = None
+    """A session on the same contract. As with a parent, what it hid stays hidden, by its placeholders."""
     clause_start: Annotated[int, Meta(ge=0)] = 0
     """How many characters of the prompt are pasted precedent, and no part of the clause."""
     preview: Id | None = None
@@ -126,6 +129,12 @@ class ResponseSessionRequest(SessionRequest, frozen=True, kw_only=True):
     instructions_length: int | None = None
     referred: tuple[str, ...] = ()
     """The sessions whose texts it holds. What any of them hid stays hidden."""
+
+
+class PrefillRequest(SessionRequest, frozen=True, kw_only=True):
+    """A text for the firms to read ahead. Its session writes one token, whatever `max_tokens` says."""
+
+    id_prefix: ClassVar[str] = PREFILL
 
 
 class CompletionSessionRequest(SessionRequest, frozen=True, kw_only=True):

@@ -11,6 +11,8 @@ from enbanc.domain.turn import Turn
 FinishReason = Literal["stop", "length", "cancelled", "roster_retired", "failed"]
 ServiceTier = Literal["default", "flex"]
 State = Literal["queued", "running", "paused", "finished", "cancelled", "failed"]
+PREFILL = "prefill_"
+"""Starts the id of a session that only has the firms read its prompt, ahead of those that will share it."""
 
 
 class NewSession(msgspec.Struct, frozen=True, kw_only=True):

@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from enbanc.domain.events import Queued
+from enbanc.domain.events import Queued, Reading
 from enbanc.gateway.context import GATEWAY, while_authorised
 from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.limits.shares import visit
@@ -26,7 +26,9 @@ _ESCAPES = {end.encode(): b"\\u%04x" % ord(end) for end in "\x85\u2028\u2029"}
 
 def comment(event: object) -> bytes:
     """A heartbeat, in place of an event that the client would not understand."""
-    return b": queued %b\n\n" % msgspec.json.encode(event) if isinstance(event, Queued) else b": waiting\n\n"
+    if isinstance(event, Queued | Reading):
+        return b": %b %b\n\n" % (type(event).__name__.lower().encode(), msgspec.json.encode(event))
+    return b": waiting\n\n"
 
 
 async def send(

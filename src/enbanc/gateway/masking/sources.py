@@ -54,5 +54,5 @@ class Sources:
             raise RequestError(f"a session can take its words from {_MOST_MATTERS} matters", "mask")
 
 
-def no_such_parent() -> RequestError:
-    return RequestError("parent must be the id of one of your sessions", "parent")
+def no_such_parent(field: str = "parent") -> RequestError:
+    return RequestError(f"{field} must be the id of one of your sessions", field)

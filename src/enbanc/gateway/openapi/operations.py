@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
-from enbanc.domain.request import SessionRequest
+from enbanc.domain.request import PrefillRequest, SessionRequest
 from enbanc.gateway.batches import shapes as batches
 from enbanc.gateway.batches.routes import JSON_LINES
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
@@ -46,6 +46,10 @@ class Operation:
 
 
 _SESSION = "/v1/sessions/{id}"
+_ONCE = {"Idempotency-Key": ("string", "The same key and body give the same session.")}
+_PROMPT = {
+    "prompt": ("integer", "0 leaves out prompt, messages, masking, prompt_token_ids, carried_placeholders.")
+}
 
 GROUPS: dict[str, list[Operation]] = {
     "Sessions": [
@@ -55,9 +59,17 @@ GROUPS: dict[str, list[Operation]] = {
             views.SessionView,
             SessionRequest,
             201,
-            headers={
-                "Idempotency-Key": ("string", "The same key and body give the same session."),
-            },
+            query=_PROMPT,
+            headers=_ONCE,
+        ),
+        Operation(
+            "POST /v1/prefills",
+            "Have the firms read a text ahead of the sessions that start with it. No list shows its session.",
+            views.SessionView,
+            PrefillRequest,
+            201,
+            query=_PROMPT,
+            headers=_ONCE,
         ),
         Operation(
             "GET /v1/sessions",
@@ -70,7 +82,7 @@ GROUPS: dict[str, list[Operation]] = {
                 "matter": ("string", "Only sessions with this label."),
             },
         ),
-        Operation(f"GET {_SESSION}", "Read a session.", views.SessionView),
+        Operation(f"GET {_SESSION}", "Read a session.", views.SessionView, query=_PROMPT),
         Operation(
             f"GET {_SESSION}/stream",
             "Follow a session. The events are commit {start, tokens, text}, paused {waiting_for}, "
@@ -82,6 +94,7 @@ GROUPS: dict[str, list[Operation]] = {
                     "integer",
                     "1 adds the event queued {place, wait_s}, every few seconds of a wait.",
                 ),
+                "reading": ("integer", "1 adds the event reading {read, total, wait_s}, for a long prompt."),
             },
             headers={"Last-Event-ID": ("integer", "The same as `after`, which it overrules.")},
         ),
@@ -94,7 +107,12 @@ GROUPS: dict[str, list[Operation]] = {
             media=_WORD,
             query={"tracked": ("integer", "1 gives the redline as tracked changes.")},
         ),
-        Operation(f"POST {_SESSION}/cancel", "Stop a session. Its committed tokens stay.", views.SessionView),
+        Operation(
+            f"POST {_SESSION}/cancel",
+            "Stop a session. Its committed tokens stay.",
+            views.SessionView,
+            query=_PROMPT,
+        ),
         Operation(f"DELETE {_SESSION}", "Erase a session for good.", views.Deleted),
         Operation("POST /v1/masks", "See what the firms would get of a prompt.", Preview, SessionRequest),
         Operation("POST /v1/documents/text", "Read a Word file, sent as the body.", DocumentText),

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import AsyncGenerator, Callable
 
-from enbanc.domain.events import Commit, Done, Paused, Queued, Resumed
+from enbanc.domain.events import Commit, Done, Paused, Queued, Reading, Resumed
 from enbanc.domain.text import TextStream
 from enbanc.gateway.http.replies import store_damaged
 from enbanc.gateway.masking.revealing import RevealedStream
@@ -25,7 +25,11 @@ class Heartbeat:
     """There has been nothing to say for a while."""
 
 
-Event = Commit | Paused | Resumed | Queued | Done | Heartbeat
+Event = Commit | Paused | Resumed | Queued | Reading | Done | Heartbeat
+
+
+def reading_of(session: str, feeds: Feeds) -> Reading | None:
+    return next((status.reading[session] for status in feeds.statuses if session in status.reading), None)
 
 
 async def events(
@@ -46,6 +50,7 @@ async def events(
     Nothing is queued for the reader: whatever was committed while it was busy is one event.
     """
     said: list[str] = []
+    read: Reading | None = None
     spoke_at, resumed_at = time.monotonic(), -math.inf
     place_at = spoke_at + _QUIET_S * (not queued)
     while not leave():
@@ -72,6 +77,11 @@ async def events(
         elif waiting and waiting != said and _is_current(waiting, feeds, time.monotonic() - resumed_at):
             said = waiting
             yield Paused(waiting)
+        # The hub wakes a quiet session's readers twice a second, which sets the pace of these.
+        elif (tail.quiet or not start) and (reading := reading_of(session, feeds)) != read:
+            if (read := reading) is None:
+                continue
+            yield read
         elif (now := time.monotonic()) >= place_at:
             found = place()
             place_at = now + (heartbeat_s if found else _QUIET_S)

@@ -9,7 +9,10 @@ import structlog
 
 from enbanc.store import Store, StoreError
 from enbanc.store.backup.periods import DOCUMENT, Period, decode
+from enbanc.wire.reuse import IDLE_S
 
+PREFILL_MINUTES = 2 * int(IDLE_S) // 60
+"""No later session can have a tag of an older prefill's. No list shows one, so nobody else would erase it."""
 _CHANGES_KEPT = 100
 _MINUTE_S = 60.0
 _RETRY_S = 1.0
@@ -39,6 +42,8 @@ async def save(store: Store, retention: Retention, change: str) -> None:
 async def expire(store: Store) -> int:
     """Delete what is due. The period is read again for each batch, so that a mistake can be stopped."""
     total, now = 0, await store.uptime.minutes()
+    while await store.sessions.delete_prefills_older(now - PREFILL_MINUTES):  # noqa: ASYNC110
+        await asyncio.sleep(_BETWEEN_BATCHES_S)
     while (days := (await load(store)).days) and (
         deleted := await store.sessions.delete_older(now - days * _DAY_MINUTES)
     ):

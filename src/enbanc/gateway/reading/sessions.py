@@ -8,14 +8,14 @@ from contextlib import aclosing, asynccontextmanager, contextmanager
 from functools import partial
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.events import Queued
+from enbanc.domain.events import Queued, Reading
 from enbanc.domain.request import RequestError
-from enbanc.domain.session import Session, Transcript
+from enbanc.domain.session import PREFILL, Session, Transcript
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.http.replies import ApiError, no_such_session
 from enbanc.gateway.queue.admission import Admission
-from enbanc.gateway.reading.events import Event, events
+from enbanc.gateway.reading.events import Event, events, reading_of
 from enbanc.gateway.reading.hub import Hub, Tail
 from enbanc.store import Store, User
 
@@ -54,13 +54,19 @@ class SessionService:
             raise no_such_session()
         return transcript
 
-    def place(self, session_id: str) -> Queued | None:
-        """Those whose prompts the firms have yet to read are the head of the queue."""
-        if position := self._admission.position(session_id):
+    def place(self, session_id: str, *, owned: bool = False) -> Queued | None:
+        """Those whose prompts the firms have yet to read are the head of the queue.
+
+        If the store has just said that it is `owned`, that is newer than admission's list of waiters.
+        """
+        if not owned and (position := self._admission.position(session_id)):
             unread = sum(len(status.queue) for status in self._feeds.live.values())
             return Queued(unread + position.place, math.ceil(position.wait_s))
         place = self._feeds.place(session_id)
         return Queued(place, None) if place else None
+
+    def reading(self, session_id: str) -> Reading | None:
+        return reading_of(session_id, self._feeds)
 
     def queued(self) -> set[str]:
         return {each.id for each in self._admission.gate.waiters.sessions.values()}
@@ -92,7 +98,10 @@ class SessionService:
             self.closed(session_id)
 
     async def delete(self, session_id: str) -> None:
-        """Erase a session, whoever owns it."""
+        """Erase a session, whoever owns it. Her earlier prefills may hold its prompt, so they go first."""
+        if not session_id.startswith(PREFILL):
+            for prefill in await self._store.sessions.prefills_before(session_id):
+                await self.delete(prefill)
         if not await self._store.sessions.delete(session_id):
             raise no_such_session()
         self.closed(session_id, deleted=True)

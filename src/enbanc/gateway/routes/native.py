@@ -1,13 +1,14 @@
 """The routes that a user's own sessions are started, read and ended by."""
 
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from enbanc.domain.events import Commit, Queued
-from enbanc.domain.request import RequestError, SessionRequest
+from enbanc.domain.events import Commit, Queued, Reading
+from enbanc.domain.request import PrefillRequest, RequestError, SessionRequest
 from enbanc.domain.session import Transcript
 from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import GATEWAY, ID, Gateway, asking, body, caller, query_text, whole_number
@@ -21,21 +22,32 @@ routes = web.RouteTableDef()
 
 _SESSION = f"/v1/sessions/{ID}"
 _MAX_KEY_LENGTH = 255
+_ON_REQUEST = {"queued": Queued, "reading": Reading}
+"""The events that a stream has only if its query names them."""
 _encode = msgspec.json.Encoder().encode
 
 
 @routes.post("/v1/sessions")
 async def create(request: web.Request) -> web.Response:
+    return await _create(request, SessionRequest)
+
+
+@routes.post("/v1/prefills")
+async def prefill(request: web.Request) -> web.Response:
+    return await _create(request, PrefillRequest, max_tokens=1)
+
+
+async def _create(request: web.Request, kind: type[SessionRequest], **fixed: object) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request, light=True)
     key = request.headers.get("Idempotency-Key")
     if key is not None and not 1 <= len(key) <= _MAX_KEY_LENGTH:
         raise RequestError(f"Idempotency-Key must have 1 to {_MAX_KEY_LENGTH} characters", "Idempotency-Key")
-    asked = await body(request, SessionRequest)
+    view, asked = _viewer(request), replace(await body(request, kind), **fixed)
     async with asking(request) as asker:
         asker.idempotency_key = key
         session, created = await gateway.intake.start(asker, asked)
     transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
-    response = reply(await _view(gateway, transcript), 201)
+    response = reply(await view(transcript), 201)
     response.headers["Location"] = f"/v1/sessions/{session.id}"
     if not created:
         response.headers["Idempotent-Replayed"] = "true"
@@ -70,7 +82,7 @@ async def history(request: web.Request) -> web.Response:
 @routes.get(_SESSION)
 async def show(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
-    return reply(await _view(gateway, await gateway.sessions.read(user, request.match_info["id"])))
+    return reply(await _viewer(request)(await gateway.sessions.read(user, request.match_info["id"])))
 
 
 @routes.get(f"{_SESSION}/stream", allow_head=False)
@@ -80,9 +92,9 @@ async def stream(request: web.Request) -> web.StreamResponse:
     # A browser reconnects to its first URL, so the header is the later word.
     if last_event := request.headers.get("Last-Event-ID"):
         after = whole_number("Last-Event-ID", last_event)
-    told = bool(whole_number("queued", request.query.get("queued", "0"), most=1))
+    untold = Heartbeat, *(kind for name, kind in _ON_REQUEST.items() if not _flag(request, name, "0"))
     async with gateway.sessions.follow(user, request.match_info["id"], after) as events:
-        return await sse.send(request, events, partial(_frame, queued=told))
+        return await sse.send(request, events, partial(_frame, untold=untold))
 
 
 @routes.get(f"{_SESSION}/provenance")
@@ -96,8 +108,9 @@ async def provenance(request: web.Request) -> web.Response:
 @routes.post(f"{_SESSION}/cancel")
 async def cancel(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
+    view = _viewer(request)
     await gateway.sessions.cancel(user, request.match_info["id"])
-    return reply(await _view(gateway, await gateway.sessions.read(user, request.match_info["id"])))
+    return reply(await view(await gateway.sessions.read(user, request.match_info["id"])))
 
 
 @routes.delete(_SESSION)
@@ -127,16 +140,27 @@ async def me(request: web.Request) -> web.Response:
     return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, limits, user.always_masked))
 
 
-async def _view(gateway: Gateway, transcript: Transcript) -> views.SessionView:
-    waiting_for = gateway.coordinators.waiting_for(transcript.session)
-    text = await gateway.sessions.text(transcript)
-    place = gateway.sessions.place(transcript.session.id) if transcript.session.open else None
-    return views.session_view(transcript.session, waiting_for, place, transcript.tokens, text)
+def _flag(request: web.Request, name: str, default: str) -> bool:
+    return bool(whole_number(name, request.query.get(name, default), most=1))
 
 
-def _frame(event: Event, *, queued: bool) -> bytes:
+def _viewer(request: web.Request) -> Callable[[Transcript], Awaitable[views.OutputView]]:
+    """Reads the query first, so that a bad one is refused before anything is changed."""
+    return partial(_view, request.app[GATEWAY], prompt=_flag(request, "prompt", "1"))
+
+
+async def _view(gateway: Gateway, transcript: Transcript, *, prompt: bool) -> views.OutputView:
+    session, sessions = transcript.session, gateway.sessions
+    text = await sessions.text(transcript)
+    place = sessions.place(session.id, owned=session.owner is not None) if session.open else None
+    reading = sessions.reading(session.id) if session.open else None
+    output = views.output_view(transcript, text, gateway.coordinators.waiting_for(session), place, reading)
+    return views.with_prompt(output, session) if prompt else output
+
+
+def _frame(event: Event, *, untold: tuple[type, ...]) -> bytes:
     if isinstance(event, Commit):
         return b"id: %d\nevent: commit\ndata: %b\n\n" % (event.start + len(event.tokens), _encode(event))
-    if isinstance(event, Heartbeat) or (isinstance(event, Queued) and not queued):
+    if isinstance(event, untold):
         return sse.comment(event)
     return b"event: %b\ndata: %b\n\n" % (type(event).__name__.lower().encode(), _encode(event))

@@ -6,13 +6,13 @@ from typing import Any
 
 import msgspec
 
-from enbanc.domain.events import Queued
+from enbanc.domain.events import Queued, Reading
 from enbanc.domain.layouts import own_words
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
 from enbanc.domain.search import Match
-from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State
+from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State, Transcript
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.turn import TemplateKwargs, Turn
 
@@ -51,23 +51,30 @@ class Overview(msgspec.Struct, kw_only=True):
     rule: int
 
 
-class SessionView(Overview, kw_only=True):
-    """A session with its committed output and every setting that it uses."""
+class OutputView(Overview, kw_only=True):
+    """A session with its committed output and every setting that it uses, but not its prompt."""
 
     place: int | None
     """In the queue, from 1. Null if it does not wait."""
     wait_s: int | None
     """The expected seconds until it starts. Null once it only waits for the firms to read its prompt."""
-    prompt: str
-    messages: tuple[Turn, ...]
-    masking: Masking | None
-    prompt_token_ids: list[int]
+    reading: Reading | None
+    """Null unless the firms are reading its long prompt."""
     tokens: list[int]
     text: str
     unknown_placeholders: list[str]
     """Those in `text` that the models made up, and that no name could replace."""
+
+
+class SessionView(OutputView, kw_only=True):
+    """A whole session."""
+
+    prompt: str
+    messages: tuple[Turn, ...]
+    masking: Masking | None
+    prompt_token_ids: list[int]
     carried_placeholders: list[str]
-    """Likewise in the opening of a continuation, which holds its parent's text."""
+    """The unknown placeholders in the opening of a continuation, which holds its parent's text."""
 
 
 class Summary(Overview, kw_only=True):
@@ -139,20 +146,28 @@ def _carried_placeholders(session: Session) -> list[str]:
     return session.masking.unknown_placeholders(opening) if session.masking and session.parent else []
 
 
-def session_view(
-    session: Session, waiting_for: list[str], queued: Queued | None, tokens: list[int], text: str
-) -> SessionView:
-    return SessionView(
+def output_view(
+    transcript: Transcript, text: str, waiting_for: list[str], queued: Queued | None, reading: Reading | None
+) -> OutputView:
+    session = transcript.session
+    return OutputView(
         **_overview(session, waiting_for),
         place=queued.place if queued else None,
         wait_s=queued.wait_s if queued else None,
+        reading=reading,
+        tokens=transcript.tokens,
+        text=text,
+        unknown_placeholders=session.masking.unknown_placeholders(text) if session.masking else [],
+    )
+
+
+def with_prompt(output: OutputView, session: Session) -> SessionView:
+    return SessionView(
+        **msgspec.structs.asdict(output),
         prompt=session.prompt_text,
         messages=session.messages,
         masking=session.masking,
         prompt_token_ids=session.prompt,
-        tokens=tokens,
-        text=text,
-        unknown_placeholders=session.masking.unknown_placeholders(text) if session.masking else [],
         carried_placeholders=_carried_placeholders(session),
     )
 

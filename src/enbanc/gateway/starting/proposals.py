@@ -98,10 +98,10 @@ class Drafts:
     async def _sources(self, user: User, request: SessionRequest) -> Sources:
         sources = Sources()
         referred = request.referred if isinstance(request, ResponseSessionRequest) else ()
-        for name in dict.fromkeys(filter(None, (request.parent, *referred))):
+        for name in dict.fromkeys(filter(None, (request.parent, request.mask_like, *referred))):
             draft = await self._store.sessions.read(name)
             if draft is None or draft.session.user != user.id:
-                raise no_such_parent()
+                raise no_such_parent("mask_like" if name == request.mask_like else "parent")
             sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)
             if sources.masked and request.mask is not False:
                 sources.require_few()

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from enbanc.store.database import Batch, Database, Value
 from enbanc.store.integrity.inventory import lost, read_whole, same
-from enbanc.store.tables.sessions import number_of
+from enbanc.store.tables.sessions import is_prefill, number_of
 
 BLOCK = 64
 """Sessions in a block."""
@@ -70,7 +70,7 @@ class Scan:
             self._database,
             f"""SELECT session, CASE WHEN words IS NULL OR {holds} THEN (
                     SELECT id FROM sessions WHERE {same("number", "session")} AND user_id = $1
-                    AND matter = coalesce($3, matter)) END
+                    AND matter = coalesce($3, matter) AND NOT {is_prefill("id")}) END
                 FROM search_words
                 WHERE user_id = $1 AND session < $2 AND block NOT IN (SELECT block FROM {{batch}})
                 ORDER BY session DESC LIMIT {_ROWS_AT_ONCE}""",

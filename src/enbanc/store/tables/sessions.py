@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from enbanc.domain.session import FinishReason, NewSession, Session, Span, Transcript
+from enbanc.domain.session import PREFILL, FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same
@@ -209,6 +209,7 @@ class Sessions:
         """A user's sessions, newest first. `before` is the id of the previous page's last one."""
         arguments: list[Value] = [limit, user, *([] if before is None else [before])]
         below = "" if before is None else f"AND {{0}}.number < {number_of('$3')}"
+        below += f" AND NOT {is_prefill('{0}.id')}"
         where = f"{same('s.user_id', '$2')} {below.format('s')}"
         gone = "i.number NOT IN (SELECT number FROM found)"
         if matter is not None:
@@ -226,7 +227,7 @@ class Sessions:
     async def matters(self, user: str) -> list[str]:
         """The last 10,000 labels that a user has used, the latest first."""
         sql = f"""SELECT matter, max(number) FROM sessions WHERE {same("user_id", "$1")} AND matter <> ''
-                  GROUP BY matter ORDER BY 2 DESC LIMIT 10000"""
+                  AND NOT {is_prefill("id")} GROUP BY matter ORDER BY 2 DESC LIMIT 10000"""
         rows = await read_whole(
             self._database, sql, [lost("sessions", "i.user_id = $1")], user, order="2 DESC"
         )
@@ -267,6 +268,20 @@ class Sessions:
             *(minute, limit),
             expired=True,
         )
+
+    async def delete_prefills_older(self, minute: int, *, limit: int = 200) -> int:
+        """`delete_older` for prefills alone."""
+        where = f"{is_prefill('id')} AND minute + 0 < $1 AND finish_reason IS NOT NULL LIMIT $2"
+        return await self._erase(where, minute, limit, expired=True)
+
+    async def prefills_before(self, session: str) -> list[str]:
+        """Those that the session's user made before it."""
+        rows = await self._database.read(
+            f"""SELECT p.id FROM sessions AS s CROSS JOIN sessions AS p WHERE {same("s.id", "$1")}
+                AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND p.number + 0 < s.number""",
+            session,
+        )
+        return [prefill for (prefill,) in rows]
 
     async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
@@ -343,6 +358,12 @@ def number_of(session: str) -> str:
     """SQL for the place in history of the session, deleted or not, whose id is the SQL `session`."""
     return f"""(SELECT number FROM sessions WHERE {same("id", session)}
                 UNION ALL SELECT number FROM tombstones WHERE {same("id", session)} LIMIT 1)"""
+
+
+def is_prefill(column: str) -> str:
+    """SQL. The range is for the index, in any collation. The row's own id decides."""
+    starts = f"substr({column}, 1, {len(PREFILL)}) = '{PREFILL}'"
+    return f"({column} BETWEEN '{PREFILL}' AND '{PREFILL}z' AND {starts})"
 
 
 def new_id() -> str:
