@@ -35,7 +35,7 @@ from enbanc.models.ngram.folder import write_adapted, write_public
 from enbanc.models.ngram.sample import read_blend, write_on
 from enbanc.models.ngram.table import ORDER
 
-RECIPE = 2
+RECIPE = 3
 """Names the cache's folder. It goes up whenever a build would give other bytes."""
 
 Progress = Callable[[str, int, int], None]

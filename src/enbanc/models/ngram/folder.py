@@ -19,7 +19,7 @@ from enbanc.models.ngram.estimate import Base, kneser_ney
 from enbanc.models.ngram.table import MAX_VOCABULARY, SLOT, Table, entry_type, hashed
 
 BACKEND = "ngram"
-CONTEXT = 32768
+CONTEXT = 131_072
 ARITHMETIC = 1
 """Part of the fingerprint. It goes up whenever the same files would give other probabilities."""
 
