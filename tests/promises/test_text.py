@@ -142,7 +142,7 @@ async def test_every_bit_of_a_seed_counts(user: Witness) -> None:
     [
         ("prompt", ""),
         ("prompt", "\ud800"),
-        ("prompt", "clause " * 40_000),
+        ("prompt", "term " * 140_000),
         ("max_tokens", 0),
         ("max_tokens", 10**9),
         ("seed", -1),

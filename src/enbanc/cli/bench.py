@@ -13,8 +13,7 @@ from typer import Argument, Option
 
 from enbanc.cli.console import messages, orderly
 from enbanc.domain.settings import Reconstruction
-from enbanc.lab.bench import batch, heavy, overload
-from enbanc.lab.bench.builtin import NAMES
+from enbanc.lab.bench import batch, builtin, heavy, overload
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.report import lines
 from enbanc.lab.bench.run import Plan, run, run_batch, run_heavy
@@ -22,7 +21,7 @@ from enbanc.lab.conditions import load_conditions
 
 app = typer.Typer()
 _TO_THE_END = Timing(0, math.inf, math.inf)
-_TIMINGS = dict.fromkeys((*NAMES, batch.NAME), Timing()) | overload.TIMINGS
+_TIMINGS = builtin.TIMINGS | {batch.NAME: Timing()} | overload.TIMINGS
 
 
 @app.command()
@@ -68,11 +67,11 @@ def bench(
 ) -> None:
     """Measure a workload, and check its tokens against the reference.
 
-    A built-in workload warms up for 20 s and has a 90 s window and a 40 s limit. A file plays to its end.
+    Most built-in workloads warm up for 20 s, with a 90 s window and a 40 s limit. A file plays to its end.
     """
-    timing = {"warm_up_s": warm_up, "window_s": window, "limit_s": limit}
     overrides = {"reconstruction": reconstruction, "k": k}
     kind, _, cases = workload.partition(":")
+    timing = heavy.TIMING if kind == "heavy" else _TIMINGS.get(workload, _TO_THE_END)
     if plot and not (workload == "overload" and importlib.util.find_spec("matplotlib")):
         raise typer.BadParameter("it is for overload, and needs enbanc's `test` extra", param_hint="--plot")
     with orderly(interrupted=130):
@@ -81,10 +80,7 @@ def bench(
         plan = Plan(
             workload=workload,
             seed=secrets.randbelow(1_000_000) if seed is None else seed,
-            timing=msgspec.structs.replace(
-                heavy.TIMING if kind == "heavy" else _TIMINGS.get(workload, _TO_THE_END),
-                **{name: value for name, value in timing.items() if value is not None},
-            ),
+            timing=timing.changed(warm_up, window, limit),
             lanes=lanes,
             blind=blind,
             publish=publish,

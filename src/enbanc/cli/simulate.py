@@ -10,8 +10,7 @@ from typer import Argument, Option
 
 from enbanc.cli.console import Bars, orderly
 from enbanc.coordinator.policy import POLICIES
-from enbanc.lab.bench.builtin import NAMES
-from enbanc.lab.bench.load import Timing
+from enbanc.lab.bench.builtin import NAMES, TIMINGS
 from enbanc.lab.conditions import load_conditions
 from enbanc.lab.drafting import drafter_folder
 from enbanc.lab.sim import run
@@ -21,14 +20,14 @@ from enbanc.lab.topology import usable_cores
 from enbanc.tuning import Tuning
 
 app = typer.Typer()
-_TIMING = Timing()
+_AS_BENCH = "As for `enbanc bench`."
 
 
 @app.command()
 def simulate(
     workload: Annotated[str, Argument(help=", ".join(NAMES))],
     conditions: Annotated[str, Option(help="A conditions file or a built-in name.")] = "reference",
-    blind: Annotated[bool, Option("--blind", help="As for `enbanc bench`.")] = False,
+    blind: Annotated[bool, Option("--blind", help=_AS_BENCH)] = False,
     cache: Annotated[bool, Option(help="Whether a lawyer's sessions share what was read.")] = True,
     drafter: Annotated[
         str | None,
@@ -43,9 +42,9 @@ def simulate(
     coordinators: Annotated[int, Option(min=1, max=64)] = 6,
     servers_per_firm: Annotated[int, Option(min=1, max=8)] = 1,
     lanes: Annotated[int | None, Option(min=1)] = None,
-    warm_up: Annotated[float, Option(min=0)] = _TIMING.warm_up_s,
-    window: Annotated[float, Option(min=1)] = _TIMING.window_s,
-    limit: Annotated[float, Option(min=0)] = _TIMING.limit_s,
+    warm_up: Annotated[float | None, Option(min=0, help=_AS_BENCH)] = None,
+    window: Annotated[float | None, Option(min=1, help=_AS_BENCH)] = None,
+    limit: Annotated[float | None, Option(min=0, help=_AS_BENCH)] = None,
     seed: Annotated[int, Option(min=0, help="Of the first run. The same seed gives the same figures.")] = 0,
     runs: Annotated[int, Option(min=1, help="Each has the next seed, and a core of its own.")] = 1,
 ) -> None:
@@ -55,7 +54,7 @@ def simulate(
             raise typer.BadParameter(f"{value} is not one of: {', '.join(known)}")
     scenario = Scenario(
         conditions=load_conditions(conditions),
-        timing=Timing(warm_up, window, limit),
+        timing=TIMINGS[workload].changed(warm_up, window, limit),
         blind=blind,
         cache=cache,
         coordinators=coordinators,

@@ -42,6 +42,14 @@ class Firm(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
     """The size of one token's model state."""
     lan_gbit_s: _Amount | None = None
     """The rate of each server's port on the firm's own network. At 0 they cannot reach each other."""
+    context_ns: _Amount = 0
+    """A pass's time for each token that the sessions which it serves already hold."""
+    pair_ns: _Amount = 0
+    """For each token that it reads or scores, times the tokens before that one."""
+    restore_us: _Amount = 0
+    """For each token that it brings back from the prefix cache, or from being parked."""
+    open_tokens: Annotated[int, msgspec.Meta(ge=1, le=10**9)] | None = None
+    """The most tokens that a server holds ready to score. The rest count against `cache_tokens`."""
 
     def __post_init__(self) -> None:
         if self.stall_ms[0] > self.stall_ms[1]:

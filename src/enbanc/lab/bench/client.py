@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 import uuid
 from collections.abc import AsyncIterator, Callable
@@ -11,6 +12,7 @@ import aiohttp
 import msgspec
 
 from enbanc.client.sse import EventReader
+from enbanc.lab.bench.workloads import Request, Unread
 
 MARK_EVERY = 100
 _RETRY_S = 0.25
@@ -29,6 +31,7 @@ class Attempt(msgspec.Struct, kw_only=True):
     submitted: float
     stop_at: int | None = None
     """In a blind session, the number of tokens at which the clock stops and the client cancels."""
+    unread: Unread | None = None
     id: str | None = None
     first: float | None = None
     last: float | None = None
@@ -37,6 +40,8 @@ class Attempt(msgspec.Struct, kw_only=True):
     """`finished`, `unfinished` when the load stopped first, `refused`, `failed` or `wrong`."""
     detail: str = ""
     longest_pause: float = 0
+    paused_at: float = 0
+    """When its longest pause began."""
     reconnects: int = 0
     tokens: list[int] = []
     text: list[str] = []
@@ -50,6 +55,18 @@ class Attempt(msgspec.Struct, kw_only=True):
     """How many came in the first commit."""
     queued: bool = False
     """Whether it was told to wait."""
+
+    @classmethod
+    def of(cls, request: Request, lane: int, now: float) -> "Attempt":
+        user, body, stop_at = request.user, request.body, request.stop_at
+        return cls(lane=lane, user=user, body=body, submitted=now, stop_at=stop_at, unread=request.unread)
+
+    @property
+    def first_token_s(self) -> float:
+        """Once it has ended. If it had no token: its wait so far, or endless if it was refused or failed."""
+        assert self.ended is not None
+        gave_up = self.ended if self.outcome in ("finished", "unfinished") else math.inf
+        return (gave_up if self.first is None else self.first) - self.submitted
 
     @property
     def writing_speed(self) -> float | None:
@@ -76,8 +93,8 @@ class Attempt(msgspec.Struct, kw_only=True):
         """Note one commit."""
         if self.last is None:
             self.first, self.first_count = now, len(tokens)
-        else:
-            self.longest_pause = max(self.longest_pause, now - self.last)
+        elif now - self.last > self.longest_pause:
+            self.longest_pause, self.paused_at = now - self.last, self.last
         self.last, start = now, len(self.tokens)
         self.tokens += tokens
         self.marks += [now] * (self.counted // MARK_EVERY - len(self.marks))

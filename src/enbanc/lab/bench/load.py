@@ -41,6 +41,11 @@ class Timing(msgspec.Struct, frozen=True):
     def window(self) -> tuple[float, float]:
         return self.warm_up_s, self.warm_up_s + self.window_s
 
+    def changed(self, *times_s: float | None) -> "Timing":
+        """With the warm-up, window and limit that are not None."""
+        pairs = zip(msgspec.structs.astuple(self), times_s, strict=True)
+        return Timing(*(own if given is None else given for own, given in pairs))
+
     def counts(self, record: Attempt) -> bool:
         opens, closes = self.window
         return record.submitted < closes and (record.ended is None or record.ended >= opens)
@@ -146,11 +151,9 @@ class _Shard:
         output: list[int] = []
         for drawn in self._load.workload.requests(lane, output.copy):
             request = blinded(drawn) if self._load.blind else drawn
-            await asyncio.sleep(max(request.at_s - self._client.now(), 0))
-            body = {**request.body, **self._load.overrides}
-            record = Attempt(
-                lane=lane, user=request.user, body=body, submitted=self._client.now(), stop_at=request.stop_at
-            )
+            await asyncio.sleep(max(request.at_s - self._client.now(), request.after_s))
+            record = Attempt.of(request, lane, self._client.now())
+            record.body = {**request.body, **self._load.overrides}
             self._current[lane] = record
             await self._client.run(record, self._load.keys[request.user])
             self._ended.append(self._current.pop(lane))

@@ -1,6 +1,5 @@
 """The figures of one run."""
 
-import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -8,13 +7,14 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from enbanc.lab.bench import overload
+from enbanc.lab.bench import overload, prefill
 from enbanc.lab.bench.batch import BatchReport
 from enbanc.lab.bench.batch import lines as batch_lines
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
 
+_PAUSES = 5
 _LENGTHS = {"under 200": 200, "200-499": 500, "500-999": 1000, "1000 or more": float("inf")}
 
 
@@ -36,6 +36,8 @@ class SessionResult(msgspec.Struct, frozen=True, kw_only=True):
     first_token: float
     """Endless, which JSON shows as null, if it was refused or failed before it had a token."""
     longest_pause: float
+    paused_at: float
+    """When that pause began, since the load did."""
     reconnects: int
     marks: list[float]
     """The time from submitting to each hundredth token."""
@@ -85,6 +87,7 @@ class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     memory_mb: list[dict[str, float]]
     sessions: list[SessionResult]
     curve: overload.Curve | None = None
+    reading: prefill.Prefill | None = None
     batch: BatchReport | None = None
     """Its tokens count in the costs for each token, and in none of the speeds above."""
 
@@ -96,7 +99,6 @@ def summarize(record: Attempt) -> SessionResult:
     last = record.ended if record.last is None else record.last
     until = last if finished else record.ended
     served = finished or record.outcome == "unfinished"
-    gave_up = record.ended if served else math.inf
     return SessionResult(
         id=record.id,
         lane=record.lane,
@@ -108,8 +110,9 @@ def summarize(record: Attempt) -> SessionResult:
         length=record.counted if finished else record.stop_at or record.body.get("max_tokens", 0),
         tokens=record.counted,
         speed=record.counted / (until - record.submitted) if served else 0,
-        first_token=(gave_up if record.first is None else record.first) - record.submitted,
+        first_token=record.first_token_s,
         longest_pause=max(record.longest_pause, until - last),
+        paused_at=record.paused_at if record.longest_pause > until - last else last,
         reconnects=record.reconnects,
         marks=[round(mark - record.submitted, 3) for mark in record.marks],
     )
@@ -181,11 +184,8 @@ def lines(report: BenchReport) -> Iterator[str]:
             f"median {speeds.median:.1f}, 1st percentile {speeds.slowest_1pct:.1f} tokens/s"
         )
     yield f"queued: {report.queued:,} sessions"
-    writing = report.writing
-    yield f"after the first token: median {writing.median:.1f}, 1st percentile {writing.slowest_1pct:.1f}"
     yield f"total: {shown(report.total_tokens_s, ',.0f')} tokens/s"
-    for name, spread in ("first token", report.first_token_s), ("longest pause", report.longest_pause_s):
-        yield f"{name}: p50 {spread.p50:.2f} s, p99 {spread.p99:.2f} s"
+    yield from waits(report)
     yield f"bytes into the coordinators per token: {shown(report.bytes_per_token, ',.0f')}"
     yield f"tokens scored per firm per token: {shown(report.scored_per_firm_per_token, '.2f')}"
     yield f"tokens read per firm per token: {shown(report.read_per_firm_per_token, '.2f')}"
@@ -206,6 +206,19 @@ def lines(report: BenchReport) -> Iterator[str]:
     yield f"compared with the reference: {report.compared} sessions, {len(report.wrong)} wrong"
     yield f"median: {report.median:.2f} tokens/s"
     yield f"slowest 1%: {report.slowest_1pct:.2f} tokens/s"
+
+
+def waits(report: BenchReport) -> Iterator[str]:
+    """How long lawyers waited before their first token, and after it."""
+    first, pause, writing = report.first_token_s, report.longest_pause_s, report.writing
+    yield f"first token: p50 {first.p50:.2f} s, p99 {first.p99:.2f} s"
+    yield from prefill.lines(report.reading) if report.reading else ()
+    yield f"after the first token: median {writing.median:.1f}, 1st percentile {writing.slowest_1pct:.1f}"
+    yield f"longest pause: p50 {pause.p50:.2f} s, p99 {pause.p99:.2f} s"
+    longest = sorted(report.sessions, key=lambda session: -session.longest_pause)[:_PAUSES]
+    yield "  longest of all: " + ", ".join(f"{x.longest_pause:.2f} s at {x.paused_at:.1f}" for x in longest)
+    if killed := report.setup.get("killed"):
+        yield f"  killed: {killed} at {report.setup['killed_at_s']:.1f}"
 
 
 def _speeds(speeds: Sequence[float]) -> Speeds:

@@ -21,7 +21,7 @@ from enbanc.client import Client
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.lab.bench import batch, builtin, gauges, heavy, overload, verify
+from enbanc.lab.bench import batch, builtin, gauges, heavy, overload, prefill, verify
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Load, Timing, enrol, play
 from enbanc.lab.bench.publishing import published
@@ -59,6 +59,10 @@ class Plan:
     """In visits a second, for the workloads of `overload.py`. None measures it."""
     batch: int | None = None
     """The requests of a batch that runs beside the workload."""
+
+    @property
+    def kill_at_s(self) -> float:
+        return min(self.timing.warm_up_s + self.timing.window_s / 3, threading.TIMEOUT_MAX)
 
 
 def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
@@ -98,11 +102,16 @@ def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
         "options": cluster.options if own else None,
         "conditions": cluster.conditions if own else None,
         "killed": plan.kill,
+        "killed_at_s": plan.kill and plan.kill_at_s,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
     }
     report = assemble(setup, len(roster.members), played, usage, size, wrong, beside)
+    conditions = cluster.conditions if own else plan.conditions
+    read = usage.totals["server_read"] / len(roster.members)
     return replace(
-        report, curve=overload.curve(plan.workload, capacity, played.records) if capacity else None
+        report,
+        curve=overload.curve(plan.workload, capacity, played.records) if capacity else None,
+        reading=prefill.measure(played.records, plan.timing.window, read, conditions),
     )
 
 
@@ -181,9 +190,8 @@ def _cluster(plan: Plan, say: Callable[[str], None]) -> Iterator[tuple[Cluster, 
 def _watch(
     plan: Plan, cluster: Cluster, bulk: batch.BatchLoad | None, over: Callable[[], bool]
 ) -> gauges.Usage:
-    delay = min(plan.timing.warm_up_s + plan.timing.window_s / 3, threading.TIMEOUT_MAX)
     victims = plan.kill.split(",") if plan.kill else ()
-    killers = [threading.Timer(delay, cluster.signal, [name, signal.SIGKILL]) for name in victims]
+    killers = [threading.Timer(plan.kill_at_s, cluster.signal, [name, signal.SIGKILL]) for name in victims]
     for killer in killers:
         killer.start()
     left = threading.Event()

@@ -28,6 +28,17 @@ _FIRST_DAY = datetime.date(2001, 1, 1)
 _DAYS = 10_000
 
 
+def draw_sampling(rng: random.Random) -> dict[str, float]:
+    """A visit's settings."""
+    sampling = {"temperature": rng.choice(_TEMPERATURES), "ignore_eos": True}
+    return sampling | {"top_p": 0.9} if rng.random() < _NUCLEUS_SHARE else sampling
+
+
+def draw_output(rng: random.Random) -> dict[str, int]:
+    """A request's own settings."""
+    return {"max_tokens": _OUTPUT.draw(rng), "seed": rng.randrange(MAX_SEED + 1)}
+
+
 class Workday:
     """An endless workload, always blind. The n-th visit depends only on the seed and on what it writes."""
 
@@ -53,17 +64,14 @@ class Workday:
         template = self.templates[self._template_ranks.draw(rng)]
         own = precedents.prompt(rng.choice(self._starts), _PRECEDENT.draw(rng))
         prompt = f"{template}\n{self._parties(number, rng)}\n{own}"
-        sampling = {"temperature": rng.choice(_TEMPERATURES), "ignore_eos": True}
-        if rng.random() < _NUCLEUS_SHARE:
-            sampling["top_p"] = 0.9
+        sampling = draw_sampling(rng)
         while True:
-            length = _OUTPUT.draw(rng)
-            body = {"prompt": prompt, "max_tokens": length, "seed": rng.randrange(MAX_SEED + 1), **sampling}
-            yield blinded(Request(at_s, user, body))
+            output = draw_output(rng)
+            yield blinded(Request(at_s, user, {"prompt": prompt, **output, **sampling}))
             if rng.random() < 0.5:
                 return
             if rng.random() < 0.5:
-                kept = precedents.spell(last_output()[: rng.randint(0, length)])
+                kept = precedents.spell(last_output()[: rng.randint(0, output["max_tokens"])])
                 prompt = f"{prompt}{kept}".rstrip() + " " + " ".join(self._words(rng, _NEW_WORDS))
 
     def _parties(self, number: int, rng: random.Random) -> str:

@@ -13,6 +13,7 @@ from typing import Annotated, Any, Protocol
 import msgspec
 import numpy as np
 
+from enbanc.decoding.arrays import I32
 from enbanc.domain.request import MAX_SEED, RequestError, SessionRequest, convert, parse_object
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
@@ -35,12 +36,24 @@ class WorkloadError(Explained, ValueError):
     """A workload that cannot be played."""
 
 
+class Unread(msgspec.Struct, frozen=True):
+    """The tokens of a prompt that no cache can hold, since its user has never sent them."""
+
+    start: int
+    end: int
+    sent_before: bool
+    """Whether they only follow a text that she has sent. If not, the text is new or edited."""
+
+
 class Request(msgspec.Struct, frozen=True):
     at_s: float
     user: str
     body: dict[str, Any]
     stop_at: int | None = None
     """The client cancels once it has this many tokens. The cluster is never told the number."""
+    after_s: float = 0
+    """How long its user thinks, once the lane's previous request has ended."""
+    unread: Unread | None = None
 
 
 def blinded(request: Request) -> Request:
@@ -48,7 +61,8 @@ def blinded(request: Request) -> Request:
     if request.stop_at is not None:
         return request
     length = request.body.get("max_tokens", Settings(seed=0).max_tokens)
-    return Request(request.at_s, request.user, request.body | {"max_tokens": BLIND_MAX_TOKENS}, length)
+    body = request.body | {"max_tokens": BLIND_MAX_TOKENS}
+    return msgspec.structs.replace(request, body=body, stop_at=length)
 
 
 class Workload(Protocol):
@@ -107,7 +121,8 @@ class Precedents:
     def __init__(self, documents: Iterable[str], tokenizer: Tokenizer) -> None:
         tokens = tokenizer.encode("\n\n".join(documents))[len(tokenizer.opening) :]
         pieces = [tokenizer.pieces[token] for token in tokens]
-        self._pieces = tokenizer.pieces
+        self.tokenizer, self._pieces = tokenizer, tokenizer.pieces
+        self._tokens = np.array(tokens, np.int32)
         self._text = b"".join(pieces)
         self._offsets = np.cumsum([0, *map(len, pieces)])
         self._paragraphs = [
@@ -119,6 +134,10 @@ class Precedents:
     def starts(self, longest: int) -> list[int]:
         """The paragraphs that have at least `longest` tokens after their start."""
         return [start for start in self._paragraphs if start + longest < len(self._offsets)]
+
+    def run(self, start: int, count: int) -> I32:
+        """So many tokens from `start` on. The first document follows the last."""
+        return self._tokens.take(np.arange(start, start + count), mode="wrap")
 
     def spell(self, tokens: Iterable[int]) -> str:
         return b"".join([self._pieces[token] for token in tokens]).decode(errors="ignore")

@@ -8,16 +8,17 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from enbanc.decoding.arrays import U16
 from enbanc.domain.request import MAX_SEED
 from enbanc.domain.settings import Settings
 from enbanc.files import build_once
 from enbanc.jit import cache_home
-from enbanc.lab.bench import builtin
+from enbanc.lab.bench import builtin, prefill
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
-from enbanc.lab.bench.report import BenchReport, assemble
+from enbanc.lab.bench.report import BenchReport, assemble, waits
 from enbanc.lab.bench.workloads import Precedents, Workload
 from enbanc.lab.sim.roofline import Roofline, roofline
 from enbanc.lab.sim.trace import Opening, record
@@ -83,7 +84,10 @@ def play(scenario: Scenario, codes: U16, workload: Workload) -> tuple[BenchRepor
     usage, firms = Usage(scenario.timing.window_s), len(scenario.conditions.firms)
     usage.totals.update(used)
     used["written"] = sum(each.in_window for each in records)
-    return assemble({"seed": scenario.seed}, firms, Played(records, 0), usage, 0, []), used
+    report = assemble({"seed": scenario.seed}, firms, Played(records, 0), usage, 0, [])
+    read = used["server_read"] / firms
+    reading = prefill.measure(records, scenario.timing.window, read, scenario.conditions)
+    return replace(report, reading=reading), used
 
 
 def simulate(trial: Trial) -> Outcome:
@@ -111,6 +115,7 @@ def lines(outcomes: list[Outcome]) -> Iterator[str]:
             f"seed {report.setup['seed']}: slowest 1% {report.slowest_1pct:.1f}, median {report.median:.1f}, "
             f"first token p99 {report.first_token_s.p99:.2f} s, pause p99 {report.longest_pause_s.p99:.2f} s"
         )
+        yield from (f"  {line}" for line in waits(report) if report.reading)
     best = Roofline(*np.mean([outcome.roofline for outcome in outcomes], axis=0))
     yield (
         f"roofline: {best.speed:.1f} tokens/s, from {1e3 * best.rounds_s:.1f} ms a token for rounds, "

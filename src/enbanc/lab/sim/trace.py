@@ -18,6 +18,7 @@ from enbanc.domain.roster import Vocabulary
 from enbanc.domain.settings import Settings
 from enbanc.jit import kernel
 from enbanc.models.base import Model, States, Stretches
+from enbanc.models.ngram.folder import CONTEXT
 
 CANDIDATES = 12
 _FROM_DRAFTER = 6
@@ -101,7 +102,7 @@ class Replay(Model):
     """Each session follows the recording from a place of its own, whichever branch it is on."""
 
     vocabulary = Vocabulary("replay", size=CANDIDATES + 1, eos=CANDIDATES, banned=())
-    context = 1 << 15
+    context = CONTEXT
     state_bytes = 4
 
     def __init__(self, name: str, codes: U16) -> None:

@@ -110,6 +110,7 @@ class World:
         self._playing: dict[str, _Playing] = {}
         self._records: list[Attempt] = []
         self._prompt_tokens = 0
+        self._lines: dict[str, I64] = {}
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
         self._tell_spenders()
         self._report()
@@ -183,17 +184,13 @@ class World:
     def _next(self, lane: int, rest: Iterator[Request], output: list[int]) -> None:
         if request := next(rest, None):
             request = blinded(request) if self._scenario.blind else request
-            self.time.at(request.at_s, self._submit, lane, request, rest, output)
+            due = max(request.at_s, self.time.now + request.after_s)
+            self.time.at(due, self._submit, lane, request, rest, output)
 
     def _submit(self, lane: int, request: Request, rest: Iterator[Request], output: list[int]) -> None:
         now, name = self.time.now, next(self._names)
-        record = Attempt(
-            lane=lane, user=request.user, body=request.body, submitted=now, stop_at=request.stop_at
-        )
-        tokens, user = (
-            np.array(self._tokenizer.encode(request.body["prompt"])),
-            zlib.crc32(request.user.encode()),
-        )
+        record = Attempt.of(request, lane, now)
+        tokens, user = self._encode(request.body["prompt"]), zlib.crc32(request.user.encode())
         tag = affinity = None
         if self._scenario.cache and len(tokens) >= LONG_RUN:
             tag = handle_of(f"{user} {tokens[:LONG_RUN]}")
@@ -203,6 +200,15 @@ class World:
         self._playing[name] = _Playing(record, self.coordinators[choose(bids, affinity)], rest, output)
         self._records.append(record)
         self.time.at(now + self._scenario.costs.submit, self._open, name, tokens, user, tag)
+
+    def _encode(self, prompt: str) -> I64:
+        """Prompts share most lines, and none of the stand-ins' tokens runs over a line break."""
+        encode, (first, *rest) = self._tokenizer.encode, prompt.split("\n")
+        lead = len(encode("\n")) - 1
+        self._lines |= {
+            line: np.array(encode(f"\n{line}")[lead:]) for line in rest if line not in self._lines
+        }
+        return np.concatenate([encode(first), *(self._lines[line] for line in rest)])
 
     def _open(self, name: str, tokens: I64, user: int, tag: int | None) -> None:
         record, owner = self._playing[name].record, self._playing[name].owner
