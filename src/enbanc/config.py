@@ -59,7 +59,7 @@ class GatewayConfig(Config, frozen=True, kw_only=True):
     listen: Annotated[str, _help("The host:port to serve HTTP on.", extra=_ADDRESS)] = "127.0.0.1:8400"
     max_k: Annotated[int, _help("The largest k that a session may ask for.", ge=1)] = 1024
     admission_wait_s: Annotated[float, _help("Seconds that a new session waits for a firm.", ge=0)] = 3.0
-    max_prompt_tokens: Annotated[int, _help("The most tokens in a prompt.", ge=1)] = 16_384
+    max_prompt_tokens: Annotated[int, _help("The most tokens in a prompt.", ge=1)] = 128_000
     max_output_tokens: Annotated[int, _help("The largest max_tokens.", ge=1)] = 8_192
     store_wait_s: Annotated[float, _help("Seconds that a request waits for the store.", ge=0)] = 30.0
     heartbeat_s: Annotated[float, _help("Seconds between a quiet stream's heartbeats.", gt=0)] = 5.0

@@ -230,6 +230,12 @@ class Rig:
     admin: Client = field(init=False)
     _gateways: list[AsyncExitStack] = field(default_factory=list)
 
+    async def widen(self, context: int) -> None:
+        """Adopt the same roster with a longer context."""
+        self.puppet.roster = msgspec.structs.replace(self.puppet.roster, context=context)
+        await self.store.rosters.add(self.puppet.roster)
+        self.puppet.report([])
+
     async def only_gateway(self, **settings: Any) -> str:
         """Stop the others first, since any gateway starts those who wait by its own settings."""
         for gateway in self._gateways:

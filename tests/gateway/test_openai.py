@@ -331,7 +331,7 @@ async def test_what_stock_clients_send_by_default_is_accepted(rig: Rig, client: 
     await stream.close()
 
 
-@pytest.mark.parametrize(("words", "status"), [(20_000, 400), (600_000, 413)])
+@pytest.mark.parametrize(("words", "status"), [(40_000, 400), (2_200_000, 413)])
 async def test_an_overlong_prompt_is_refused_in_the_words_that_frameworks_look_for(
     rig: Rig, words: int, status: int
 ) -> None:
@@ -384,7 +384,7 @@ async def test_choices_end_together(rig: Rig, client: openai.AsyncOpenAI, hangs_
 
 async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) -> None:
     await rig.user.call(
-        "POST", "/v1/completions", 400, json={"model": "enbanc", "prompt": ["a", "a " * 20_000]}
+        "POST", "/v1/completions", 400, json={"model": "enbanc", "prompt": ["a", "a " * 40_000]}
     )
     assert await rig.store.database.read("SELECT id FROM sessions UNION SELECT id FROM tombstones") == []
     full = await rig.client("Ada", await rig.gateway(max_sessions=1, max_queued=0))

@@ -34,7 +34,7 @@ async def test_every_user_finds_and_reads_what_the_operator_publishes(rig: Rig) 
 
 @pytest.mark.parametrize(
     ("field", "value"),
-    [("title", " "), ("text", " \n\xad"), ("text", "a\0b"), ("text", "word " * 17_000)],
+    [("title", " "), ("text", " \n\xad"), ("text", "a\0b"), ("text", "word " * 40_000)],
     ids=range(4),
 )
 async def test_a_text_that_no_prompt_could_start_with_is_refused(rig: Rig, field: str, value: str) -> None:

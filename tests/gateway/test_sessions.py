@@ -64,11 +64,12 @@ async def test_an_idempotency_key_gives_one_session_to_each_user(rig: Rig) -> No
     assert await create(rig.user) == session
 
 
-async def test_a_nudge_brings_a_session_along_unless_it_is_long(rig: Rig) -> None:
+async def test_a_nudge_brings_a_session_along(rig: Rig) -> None:
     short, long = await rig.user.create("The Licensee"), await rig.user.create("indemnify " * 4000)
-    await until(lambda: Nudge(long) in rig.puppet.heard)
-    assert rig.puppet.heard[0] == Nudge(short, replace(await rig.store.sessions.get(short), prompt_text=""))
-    assert rig.puppet.heard[1:] == [Nudge(long)]
+    await until(lambda: len(rig.puppet.heard) == 2)
+    assert rig.puppet.heard == [
+        Nudge(each, replace(await rig.store.sessions.get(each), prompt_text="")) for each in (short, long)
+    ]
 
 
 async def test_a_silent_firm_refuses_new_sessions_by_name_and_leaves_none(rig: Rig) -> None:
@@ -169,11 +170,11 @@ async def test_bad_input_is_refused_by_name_and_creates_nothing(rig: Rig) -> Non
         return error["param"]
 
     async def endless():
-        for _ in range(40):
+        for _ in range(80):
             yield b" " * 65536
 
     assert await refused("POST", "/v1/sessions", 400, json={"prompt": "The", "k": 1025}) == "k"
-    assert await refused("POST", "/v1/sessions", 400, json={"prompt": "clause " * 20_000}) == "prompt"
+    assert await refused("POST", "/v1/sessions", 400, json={"prompt": "clause " * 40_000}) == "prompt"
     assert await refused("POST", "/v1/sessions", 400, json={"prompt": "The", "roster": "old"}) == "roster"
     assert await refused("POST", "/v1/sessions", 413, data=endless()) == "prompt"
     assert await refused("POST", "/v1/sessions", 400, data=b"prompt=The") is None
@@ -187,8 +188,11 @@ async def test_bad_input_is_refused_by_name_and_creates_nothing(rig: Rig) -> Non
 
 
 async def test_the_stated_limits_are_allowed(rig: Rig) -> None:
-    body = {"prompt": "the " * 16_382 + "the", "max_tokens": 8192}
-    assert (await rig.user.call("POST", "/v1/sessions", 201, json=body))["prompt_tokens"] == 16_384
+    await rig.user.create(max_tokens=8192)
+    await rig.widen(131_072)
+    body = {"prompt": "the " * 127_998 + "the"}
+    assert (await rig.user.call("POST", "/v1/sessions", 201, json=body))["prompt_tokens"] == 128_000
+    await rig.user.call("POST", "/v1/sessions", 400, json={"prompt": "the " + body["prompt"]})
 
 
 async def test_a_write_that_is_given_up_on_is_undone_when_the_store_is_back(

@@ -114,7 +114,7 @@ async def test_no_body_breaks_a_route(rig: Rig, monkeypatch: pytest.MonkeyPatch)
             b"[" * 10**6,
             (nested + "[" * 900 + "]" * 900 + "}").encode(),
             b"\xff",
-            b"{" + b" " * (1 << 20),
+            b"{" + b" " * (4 << 20),
         ]
         for _ in range(80):
             fields = (

@@ -28,7 +28,9 @@ from enbanc.gateway.starting.takeover import Takeover
 from enbanc.store import Store, User
 from enbanc.store.tables.accounts import key_id
 
-MAX_BODY, _LIGHT_BODY = 1 << 20, 1 << 16
+MAX_BODY = 4 << 20
+"""128,000 tokens of Russian take about 3 MB from a client that escapes every letter."""
+_LIGHT_BODY = 1 << 16
 _MOST_BRACKETS = 50_000
 """In a body of the usual limit. Parsing 1 MB of empty lists holds the loop for 0.1 s, in one step."""
 ID = "{id:[0-9A-Za-z_-]+}"

@@ -16,8 +16,8 @@ from enbanc.wire.spans import Span
 
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
-MAX_REQUEST = 1 << 15
-"""The bytes in one message to a coordinator."""
+MAX_REQUEST = 1 << 20
+"""The bytes in one message to a coordinator. A token takes up to five."""
 _MOST_SPENDERS = 8
 Verdict = Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
 

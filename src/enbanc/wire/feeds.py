@@ -137,7 +137,7 @@ class Feeds:
         return self.live[feed].coordinator
 
     def nudge(self, session: Session, *, new: bool) -> None:
-        """Tell its owner that a session is in the store. A new one goes along, unless it is long."""
+        """Tell its owner that a session is in the store. A new one goes along, unless it is too long."""
         frames = encode(
             Nudge(session.id, replace(session, prompt_text="", messages=(), masking=None) if new else None)
         )
@@ -201,7 +201,7 @@ class Feeds:
 class _Feed(Channel[ToGateway]):
     def __init__(self, feeds: Feeds, address: str) -> None:
         guard = Guard(feeds.credentials, (Role.COORDINATOR,)) if feeds.credentials else None
-        super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 22)
+        super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 26)
         self.chosen = 0
         self.audits: dict[str, asyncio.Future[AuditResult]] = {}
         self.losses: dict[int, asyncio.Future[PassageLoss]] = {}

@@ -57,7 +57,7 @@ async def test_a_bad_line_fails_alone_by_its_number(desk: Desk) -> None:
         (line("stream", stream=True), "stream", "invalid_value"),
         (line("tools", tools=[1]), "tools", "unsupported_parameter"),
         (line("long", prompt=["Short", "word " * 40_000]), "long", "context_length_exceeded"),
-        (line("huge", prompt="a" * (2 << 20)), None, "body_too_large"),
+        (line("huge", prompt="a" * (5 << 20)), None, "body_too_large"),
         (misplaced, "misplaced", "invalid_value"),
     ]
     lines = [b"\xef\xbb\xbf\r\n", line("first"), b" \r\n", *(each[0] for each in bad), line("last").strip()]

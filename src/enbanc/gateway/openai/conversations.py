@@ -3,15 +3,12 @@
 from typing import NamedTuple
 
 from enbanc.domain.request import MAX_MESSAGES, RequestError
-from enbanc.gateway.context import Gateway
+from enbanc.gateway.context import MAX_BODY, Gateway
 from enbanc.gateway.http.replies import no_such_session
 from enbanc.gateway.openai.messages import so_far
 from enbanc.gateway.openai.responses import session_of_item
 from enbanc.gateway.openai.shapes import Item, Message, ResponseRequest
 from enbanc.store import User
-
-_MOST_REFERRED = 1 << 20
-"""Characters, as in a body. A masked text can have many more than tokens."""
 
 
 class Conversation(NamedTuple):
@@ -31,7 +28,8 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
     if sum(item.type == "item_reference" or bool(session_of_item(item.id)) for item in items) > MAX_MESSAGES:
         raise RequestError(f"input can refer to at most {MAX_MESSAGES:,} items", "input")
-    tokens, characters, masked = gateway.intake.limits.prompt_tokens, _MOST_REFERRED, None
+    # A masked text can have many more characters than tokens.
+    tokens, characters, masked = gateway.intake.limits.prompt_tokens, MAX_BODY, None
     said: dict[str, tuple[str, int]] = {}
     quoted: list[str] = []
     for item in items:
