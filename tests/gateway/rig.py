@@ -231,7 +231,7 @@ class Rig:
     _gateways: list[AsyncExitStack] = field(default_factory=list)
 
     async def widen(self, context: int) -> None:
-        """Adopt the same roster with a longer context."""
+        """Adopt the same roster with another context."""
         self.puppet.roster = msgspec.structs.replace(self.puppet.roster, context=context)
         await self.store.rosters.add(self.puppet.roster)
         self.puppet.report([])

@@ -249,11 +249,11 @@ async def test_a_long_prompt_being_tokenized_holds_up_nobody_else(
 ) -> None:
     encode, started, release = SentencePiece.encode, threading.Event(), threading.Event()
 
-    def slowly(tokenizer: SentencePiece, text: str) -> list[int]:
+    def slowly(tokenizer: SentencePiece, text: str, split=None) -> list[int]:
         if text.startswith("slow"):
             started.set()
             assert release.wait(DEADLINE_S)
-        return encode(tokenizer, text)
+        return encode(tokenizer, text, split)
 
     monkeypatch.setattr(SentencePiece, "encode", slowly)
     bulk = [asyncio.create_task(rig.user.create("slow " * 1000)) for _ in range(5)]

@@ -9,13 +9,14 @@ from typing import Any
 
 import msgspec
 
-from enbanc.domain.tokenizer import SAMPLE, Tokenizer, fallback_piece, fingerprint_of
+from enbanc.domain.tokenizer import SAMPLE, Split, Tokenizer, fallback_piece, fingerprint_of
 from enbanc.domain.turn import TemplateKwargs, Turn, today
 
 # A byte-level vocabulary writes a printable Latin-1 byte as itself, and the others as U+0100 and on.
 _UNPRINTABLE = [*range(33), *range(127, 161), 173]
 _TO_LATIN_1 = dict(enumerate(_UNPRINTABLE, 256))
 _PRIVATE_USE = range(0xF0000, 0x10FFFE)
+_PRIVATE = re.compile("[\U000f0000-\U0010ffff]")
 _LONGEST_TEMPLATE = 100_000  # it must fit in a message on a firm's link
 _FLAGS = ("single_word", "lstrip", "rstrip", "normalized")
 _TAG = re.compile(r"</?\w+>")
@@ -140,20 +141,32 @@ class HubTokenizer(Tokenizer):
         if len(packed.template) > _LONGEST_TEMPLATE:
             raise ValueError(f"its chat template has more than {_LONGEST_TEMPLATE:,} characters")
         self.template = packed.template
+        # An added token may swallow the space between two words.
+        self.is_bpe = packed.tokenizer["model"].get("type") == "BPE" and not any(
+            (added.lstrip or added.rstrip) and (added.content[0].isalnum() or added.content[-1].isalnum())
+            for added in self._model.get_added_tokens_decoder().values()
+        )
         self._chat = _Chat(self._model, self.pieces, packed) if packed.template else None
 
     def _split(self, text: str) -> list[int]:
-        return [token for token in _ids(self._model, text) if self.pieces[token]]
+        return _ids(self._model, text)
+
+    def split_each(self, texts: list[str]) -> list[list[int]]:
+        return [each.ids for each in self._model.encode_batch_fast(texts, add_special_tokens=False)]
+
+    def _of_text(self, ids: list[int]) -> list[int]:
+        return list(filter(self.pieces.__getitem__, ids))
 
     def encode_messages(
         self,
         messages: Sequence[Turn],
         date: datetime.date | None = None,
         variables: TemplateKwargs | None = None,
+        split: Split | None = None,
     ) -> list[int]:
         if self._chat is None:
             return super().encode_messages(messages)
-        text, tokens = self._chat.encode(messages, date or today(), variables or {})
+        text, tokens = self._chat.encode(messages, date or today(), variables or {}, split or self._split)
         self.require_spelled(text, tokens)
         return tokens
 
@@ -171,7 +184,7 @@ class _Chat:
     def __init__(self, model: Any, pieces: Sequence[bytes], packed: _Packed) -> None:
         from enbanc.domain.template import Template  # most nodes never need Jinja
 
-        self._model, self._pieces = model, pieces
+        self._pieces = pieces
         self._template = Template(packed.template, packed.names, packed.rendering)
         self._own_characters = set(packed.template).union(*packed.names.values())
         added = model.get_added_tokens_decoder()
@@ -189,29 +202,35 @@ class _Chat:
         self._tags = re.compile(f"({'|'.join(harmless) or '(?!)'})")
 
     def encode(
-        self, messages: Sequence[Turn], date: datetime.date, variables: TemplateKwargs
+        self, messages: Sequence[Turn], date: datetime.date, variables: TemplateKwargs, split: Split
     ) -> tuple[str, list[int]]:
         """The rendered text without its control tokens, and all of its tokens."""
-        used = self._own_characters.union(*(message.content for message in messages))
+        used = self._own_characters.union(*(_PRIVATE.findall(message.content) for message in messages))
         masks = dict(zip(self._edges, (code for code in _PRIVATE_USE if chr(code) not in used), strict=False))
         if len(masks) < len(self._edges):
             raise ValueError("the messages hold too many private-use characters")
         masked = [Turn(each.role, self._masked(each.content, masks)) for each in messages]
         rendered = self._template.render(masked, date, **variables)
         unmask = {mask: edge for edge, mask in masks.items()}
-        aliased = self._names.sub(lambda name: self._aliases[name[0]], rendered).translate(unmask)
-        ids = _ids(self._model, aliased)
+        aliased = _swapped(self._names.sub(lambda name: self._aliases[name[0]], rendered), unmask)
         tokens = [
             self._controls.get(token, token)
-            for token in ids
+            for token in split(aliased)
             if token in self._controls or self._pieces[token]
         ]
-        return self._names.sub("", rendered).translate(unmask), tokens
+        return _swapped(self._names.sub("", rendered), unmask), tokens
 
     def _masked(self, content: str, masks: Mapping[int, int]) -> str:
         parts = self._tags.split(content)
-        parts[::2] = [part.translate(masks) for part in parts[::2]]
+        parts[::2] = [_swapped(part, masks) for part in parts[::2]]
         return "".join(parts)
+
+
+def _swapped(text: str, few: Mapping[int, int]) -> str:
+    """As `translate`, which looks every character up."""
+    for old, new in few.items():
+        text = text.replace(chr(old), chr(new))
+    return text
 
 
 def _renamed(control: Any, name: str) -> Any:

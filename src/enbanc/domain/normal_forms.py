@@ -10,6 +10,8 @@ _DECOMPOSED_RUN = re.compile(r"((?:[^\w\s]|[\uff9e\uff9f]){64,}+)")
 
 def composed(text: str) -> str:
     """NFC, but a long run of symbols and accents is left as it is."""
+    if unicodedata.is_normalized("NFC", text):
+        return text
     parts = _RUN.split(text)
     parts[::2] = [unicodedata.normalize("NFC", part) for part in parts[::2]]
     return "".join(parts)

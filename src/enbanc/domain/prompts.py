@@ -4,10 +4,11 @@ import re
 
 from enbanc.domain.normal_forms import composed
 
-_LINE_END = re.compile("\r\n|[\r\n\v\f\x85\u2028\u2029]")
+_LINE_ENDS = "\r\n", *"\r\v\f\x85\u2028\u2029"
 _MEANINGLESS = re.compile("[\x1f\xad\u180e\u200b\u2060-\u2064\ufeff]")
 """Soft hyphens (Word's own is U+001F), zero-width spaces and word joiners."""
-_STRAY_SELECTORS = re.compile("(?<![^\0-\x7f])[\ufe00-\ufe0f\U000e0000-\U000e01ef]++(?!\u20e3)")
+_SELECTOR = re.compile("[\ufe00-\ufe0f\U000e0000-\U000e01ef]")
+_STRAY_SELECTORS = re.compile(f"(?<![^\0-\x7f]){_SELECTOR.pattern}++(?!\u20e3)")
 """Variation selectors and tags after ASCII, where they select nothing unless they make a keycap."""
 _SPACES = " \t\xa0\u1680\u202f\u205f\u3000" + "".join(map(chr, range(0x2000, 0x200B)))
 _MARKS = "\u034f\u061c\u200c\u200d\u200e\u200f\u202a\u202b\u202c\u202d\u202e\u2066\u2067\u2068\u2069"
@@ -30,12 +31,17 @@ def tidy(text: str) -> str:
     return text
 
 
-def _tidy_once(text: str) -> str:
-    lines = _LINE_END.split(_STRAY_SELECTORS.sub("", _MEANINGLESS.sub("", text)))
+def _tidy_once(given: str) -> str:
+    text = _MEANINGLESS.sub("", given)
+    if _SELECTOR.search(text):
+        text = _STRAY_SELECTORS.sub("", text)
+    for line_end in _LINE_ENDS:
+        text = text.replace(line_end, "\n")
+    lines = text.split("\n")
     kept = [line.rstrip(_BLANKS) for line in lines]
     if kept[-1] and not set(lines[-1][len(kept[-1]) :]).isdisjoint(_SPACES):
         kept[-1] += " "
-    return composed("\n".join(kept)) or (text and " ")
+    return composed("\n".join(kept)) or (given and " ")
 
 
 def for_models(text: str) -> str:

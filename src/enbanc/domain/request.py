@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Meta
 
 from enbanc.domain.layouts import is_revision
-from enbanc.domain.masks import AskedTerms
+from enbanc.domain.masks import AskedTerms, Mask
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.session import PREFILL
@@ -51,6 +51,16 @@ class RequestError(ValueError):
         super().__init__(message)
         self.param = param
         self.code = code
+
+
+class Overlong(RequestError):
+    """The request would be accepted if `prompt` had only `room` tokens."""
+
+    def __init__(self, message: str, field: str, prompt: list[int], room: int) -> None:
+        super().__init__(message, field, "context_length_exceeded")
+        self.prompt, self.room = prompt, room
+        self.masks: Sequence[Mask] = ()
+        """Those whose placeholders the prompt spells."""
 
 
 class Limits(msgspec.Struct, frozen=True, kw_only=True):
@@ -214,14 +224,14 @@ def resolve_tidied(
         raise RequestError(str(error), field) from None
     if not prompt:
         raise RequestError(f"{field} has no tokens", field)
-    longest = min(limits.prompt_tokens, roster.context - 1)
+    longest, advisable = prompt_limits(request, roster, limits)
     if len(prompt) > longest:
         message = f"prompt has {len(prompt):,} tokens; the limit is {longest:,}"
-        raise RequestError(message, field, "context_length_exceeded")
+        raise Overlong(message, field, prompt, advisable)
     room = min(limits.output_tokens, roster.context - len(prompt))
     if request.max_tokens and room < request.max_tokens <= limits.output_tokens:
         message = f"max_tokens can be at most {room:,} after a prompt of {len(prompt):,} tokens"
-        raise RequestError(message, "max_tokens", "context_length_exceeded")
+        raise Overlong(message, "max_tokens", prompt, roster.context - request.max_tokens)
     # A revision writes its clause out again, and may add as much.
     default = max(request.default_max_tokens, 2 * len(prompt) * is_revision(request.messages))
     widest = min(limits.k, roster.vocabulary.size)
@@ -243,6 +253,13 @@ def resolve_tidied(
         rule=_rule(request, space_in_prompt=space_in_prompt),
         space_in_prompt=space_in_prompt,
     )
+
+
+def prompt_limits(request: SessionRequest, roster: Roster, limits: Limits) -> tuple[int, int]:
+    """The most tokens that a prompt may have, and the most that leave room for this request's output."""
+    longest = min(limits.prompt_tokens, roster.context - 1)
+    left = roster.context - (request.max_tokens or _DEFAULTS.max_tokens)
+    return longest, left if 0 < left < longest else longest
 
 
 def parse_object(body: bytes) -> dict[str, object]:

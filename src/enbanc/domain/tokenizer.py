@@ -10,7 +10,7 @@ import functools
 import hashlib
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import sentencepiece
 
@@ -33,6 +33,9 @@ SAMPLE = "Clause 4.2: the “Buyer” pays €5.\n\n株式会社 🙂"
 _BYTE_PIECE = re.compile("<0x([0-9A-F]{2})>")
 _SPACING = re.compile(r"[^\S\x1c-\x1f]|\u2581")
 """Python takes the four separators among the control characters for blanks, but they are no spacing."""
+_BEFORE_A_SPACE = re.compile(b"([^ ]) ")
+Split = Callable[[str], list[int]]
+"""Gives what `Tokenizer.split_each` would for one text, perhaps from a cache."""
 
 
 class Tokenizer(ABC):
@@ -49,6 +52,7 @@ class Tokenizer(ABC):
     """Whether encoding puts a space before the text, which decoding must take away."""
     template: str = ""
     """The source of the chat template, if there is one."""
+    is_bpe = False
 
     def __init__(self, blob: bytes) -> None:
         self._blob = blob
@@ -71,7 +75,32 @@ class Tokenizer(ABC):
 
     @abstractmethod
     def _split(self, text: str) -> list[int]:
-        """The tokens of `text`, none of them a control token."""
+        """The splitter's own ids for `text`."""
+
+    def split_each(self, texts: list[str]) -> list[list[int]]:
+        return list(map(self._split, texts))
+
+    def _of_text(self, ids: list[int]) -> list[int]:
+        """Those that a text may have."""
+        return ids
+
+    @functools.cached_property
+    def splits_locally(self) -> bool:
+        """Whether a text's tokens are those of its parts, if it is cut where `ends_word` allows.
+
+        BPE merges nothing that no token spells. A unigram model's ties depend on all that came before.
+        """
+        head, tail = f"{SAMPLE} {SAMPLE} and", f" so {SAMPLE}"
+        whole, first, lead, second = self.split_each([head + tail, head, "a", "a" + tail])
+        return self.is_bpe and whole == first + second[len(lead) :] and self.ends_word("a")
+
+    def ends_word(self, letter: str) -> bool:
+        """Whether no token runs on from this letter into a space."""
+        return letter.encode()[-1:] not in self._before_spaces
+
+    @functools.cached_property
+    def _before_spaces(self) -> set[bytes]:
+        return {byte for piece in self.pieces if b" " in piece[1:] for byte in _BEFORE_A_SPACE.findall(piece)}
 
     def _vocabulary(self, ends: Sequence[int]) -> Vocabulary:
         banned = tuple(token for token, piece in enumerate(self.pieces) if not piece and token not in ends)
@@ -82,17 +111,17 @@ class Tokenizer(ABC):
         splitter = vocabulary.splitter or vocabulary.tokenizer
         return vocabulary.size == len(self.pieces) and splitter in (self.splitter, self.fingerprint)
 
-    def encode(self, text: str) -> list[int]:
+    def encode(self, text: str, split: Split | None = None) -> list[int]:
         """The tokens of a prompt, `opening` first. Raises ValueError if `text` has a lone surrogate."""
         try:
             text.encode()
         except UnicodeEncodeError as error:
             raise ValueError(f"the text has a lone surrogate at character {error.start}") from None
-        return [*self.opening, *self._split(text)]
+        return [*self.opening, *self._of_text((split or self._split)(text))]
 
-    def encode_whole(self, text: str) -> list[int]:
+    def encode_whole(self, text: str, split: Split | None = None) -> list[int]:
         """As `encode`, but raises ValueError where that would drop or change a character."""
-        tokens = self.encode(text)
+        tokens = self.encode(text, split)
         self.require_spelled(text, tokens)
         return tokens
 
@@ -101,6 +130,7 @@ class Tokenizer(ABC):
         messages: Sequence[Turn],
         date: datetime.date | None = None,
         variables: TemplateKwargs | None = None,
+        split: Split | None = None,
     ) -> list[int]:
         """The tokens of a conversation, up to where the assistant writes. Raises ValueError.
 
@@ -150,6 +180,10 @@ class SentencePiece(Tokenizer):
         self.control_names = tuple(model.id_to_piece(at) for at, piece in enumerate(self.pieces) if not piece)
         self.vocabulary = self._vocabulary([model.eos_id()])
         self.leading_space = self._spell(self._split(SAMPLE)).startswith(" ")
+        try:
+            model.nbest_encode_as_ids("a", 2)
+        except RuntimeError:  # Only a unigram model can. One of words or characters is as local as BPE.
+            self.is_bpe = True
 
     def _piece(self, token: int) -> bytes:
         if self._model.is_control(token) or self._model.is_unknown(token):
@@ -159,6 +193,9 @@ class SentencePiece(Tokenizer):
     def _split(self, text: str) -> list[int]:
         tokens: list[int] = self._model.encode(text)
         return tokens
+
+    def split_each(self, texts: list[str]) -> list[list[int]]:
+        return self._model.encode(texts, num_threads=1) if len(texts) > 1 else super().split_each(texts)
 
 
 def common_start(one: str, other: str) -> int:

@@ -184,7 +184,7 @@ async def test_what_cannot_be_masked_is_refused(rig: Rig, monkeypatch: pytest.Mo
     for body, status, code in [
         ({"prompt": [500, 600], "mask": True}, 400, "invalid_value"),
         ({"prompt": PROMPT, "mask": {"hid": ["heron"]}}, 400, "invalid_value"),
-        ({"prompt": PROMPT * 3000, "mask": True}, 400, "context_length_exceeded"),
+        ({"prompt": PROMPT * 4000, "mask": True}, 400, "context_length_exceeded"),
         ({"prompt": PROMPT, "mask": True}, 503, "masking_unavailable"),
     ]:
         assert (await rig.user.call("POST", "/v1/sessions", status, json=body))["error"]["code"] == code

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from enbanc.domain.layouts import parts, precedent_at
 from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, AskedTerms, Mask, Masking, Terms
 from enbanc.domain.published import shared_lines
-from enbanc.domain.request import RequestError, SessionRequest
+from enbanc.domain.request import Overlong, RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
@@ -164,7 +164,11 @@ class Masker:
         turns = zip(new.messages, hidden.texts, strict=False)
         messages = tuple(Turn(message.role, text) for message, text in turns)
         prompt = "" if messages else hidden.texts[0]
-        sent = await tokenize(replace(request, prompt=prompt, messages=messages, clause_start=0))
+        try:
+            sent = await tokenize(replace(request, prompt=prompt, messages=messages, clause_start=0))
+        except Overlong as error:
+            error.masks = hidden.masks
+            raise
         unmatched = tuple(term for term in context.asked.hide if term.strip() not in hidden.matched)
         masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
         # What this text does not repeat, a continuation of it may.

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -10,24 +10,34 @@ from enbanc.domain.masks import AskedTerms
 from enbanc.domain.request import (
     CompletionSessionRequest,
     Limits,
+    Overlong,
     RequestError,
     ResponseSessionRequest,
     SessionRequest,
+    prompt_limits,
     resolve_tidied,
     tidied,
 )
 from enbanc.domain.session import NewSession
+from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context, Masker
 from enbanc.gateway.masking.sources import Sources, no_such_parent
+from enbanc.gateway.starting import overlong
+from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
 from enbanc.store import Store, User
 from enbanc.store.tables.scopes import Change
 
 Finished = tuple[NewSession, Change | None]
+_Result = TypeVar("_Result")
 _MESSAGE_LENGTH = 100
 """Characters that cost about as much as rendering one message, however short it is."""
+_BEFORE_MASKING = 2
+"""The limit is on what the firms read. The real text may be this many times as long, to bound the work."""
+_GIVE_UP_AFTER = 200_000
+"""Tokens past the limit."""
 
 
 class Draft(NamedTuple):
@@ -49,7 +59,7 @@ class Drafts:
     def __init__(self, store: Store, catalog: Catalog, limits: Limits) -> None:
         self.masker = Masker(store)
         self._store, self._catalog, self._limits = store, catalog, limits
-        self._tokenizing = Tokenizing()
+        self._tokenizing, self._cache = Tokenizing(), TokenCache()
         self._token_ids: dict[int, int] = {}
         """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
 
@@ -75,20 +85,27 @@ class Drafts:
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
 
-        async def tokenize(text: SessionRequest) -> NewSession:
-            work = partial(self._tokenize, user, text, entry)
+        async def tokenize(text: SessionRequest, to_mask: bool = False) -> NewSession:
+            work = partial(self._tokenize, user, text, entry, to_mask)
             return await self._tokenizing.run(
                 user.id, text.length + _MESSAGE_LENGTH * len(text.messages), work
             )
 
-        new = await tokenize(request)  # Its limit on tokens also bounds the work of masking.
+        async def advising(work: Awaitable[_Result]) -> _Result:
+            try:
+                return await work
+            except Overlong as error:
+                count = partial(overlong.exactly, error, entry.tokenizer)
+                raise await self._tokenizing.run(user.id, len(error.prompt), count) from None
+
+        new = await advising(tokenize(request, context is not None))
         detected = context and await self.masker.detect(new, request)
         last: Finished = new, None
 
         async def finish() -> Finished:
             nonlocal last
             if context and detected and not (last[1] and context.agrees_with(last[1])):
-                last = await self.masker.mask(new, request, context, detected, tokenize)
+                last = await advising(self.masker.mask(new, request, context, detected, tokenize))
             previews.require(request.preview, last[0])
             return last
 
@@ -109,14 +126,33 @@ class Drafts:
                 sources = Sources()
         return sources
 
-    def _tokenize(self, user: User, request: SessionRequest, entry: Entry) -> NewSession:
+    def _resolve(
+        self, user: User, request: SessionRequest, entry: Entry, to_mask: bool
+    ) -> tuple[list[int], Settings]:
+        tokenizer, roster, limits = entry.tokenizer, entry.roster, self._limits
+        longest, room = prompt_limits(request, roster, limits)
+        if to_mask:
+            more = (_BEFORE_MASKING - 1) * longest
+            roster = replace(roster, context=roster.context + more + limits.output_tokens)
+            limits = replace(limits, prompt_tokens=longest + more)
+        split = partial(self._cache.split, user.id, tokenizer, longest + max(longest, _GIVE_UP_AFTER))
+        encode, chat = partial(tokenizer.encode_whole, split=split), tokenizer.encode_messages
+        field = "messages" if request.messages else "prompt"
+        try:
+            return resolve_tidied(request, roster, encode, limits, chat=partial(chat, split=split))
+        except TooManyTokens as error:
+            raise overlong.unread(error, tokenizer, field, longest, room) from None
+        except Overlong as error:
+            if to_mask:
+                raise overlong.unmasked(error, tokenizer, longest, room) from None
+            raise
+
+    def _tokenize(self, user: User, request: SessionRequest, entry: Entry, to_mask: bool) -> NewSession:
         request = tidied(request)
         tokenizer, clause_start = entry.tokenizer, request.clause_start
         if isinstance(request, CompletionSessionRequest):
             request.refuse_if_templated(tokenizer.control_names)
-        prompt, settings = resolve_tidied(
-            request, entry.roster, tokenizer.encode_whole, self._limits, chat=tokenizer.encode_messages
-        )
+        prompt, settings = self._resolve(user, request, entry, to_mask)
         if request.messages:
             text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
             words = request.open_text if text.endswith(request.open_text) else request.open_text.strip()

@@ -1,0 +1,96 @@
+"""The tokens of the stretches of text that each user has lately sent. See journal/tokenizing-once.md."""
+
+import hashlib
+import re
+import threading
+import time
+from array import array
+from collections import OrderedDict
+from collections.abc import Iterator
+from itertools import islice
+
+from enbanc.domain.tokenizer import Tokenizer
+
+_STRETCH = 2000
+"""Characters, at least."""
+_AT_ONCE = 32
+"""Stretches in one call. After each, the thread must win the interpreter back from the event loop."""
+_MOST_TOKENS, _ENTRY_TOKENS = 16 << 20, 100
+"""Each takes 4 bytes, and an entry as much as this many."""
+_KEPT_S = 1800.0
+_SAMPLE = 1 << 18
+_BETWEEN_WORDS = re.compile(r"[^\W\d_](?= [^\W\d_])")
+_LEAD = "a"
+"""It stands for the text before a stretch, since a tokenizer treats the start of a text differently."""
+
+
+class TooManyTokens(Exception):
+    """The rest of the text was not split."""
+
+    def __init__(self, first: list[int], text: str) -> None:
+        self.first, self.text = first, text
+
+
+class TokenCache:
+    """Safe to share between threads. No entry serves two users, so its speed tells her nothing of others."""
+
+    def __init__(self) -> None:
+        self._entries = OrderedDict[bytes, tuple[float, "array[int]"]]()
+        self._size = 0
+        self._lock = threading.Lock()
+
+    def split(self, user: str, tokenizer: Tokenizer, most: int, text: str) -> list[int]:
+        """As `tokenizer.split_each([text])[0]`. It gives up soon after `most` tokens."""
+        if len(text) < _STRETCH:
+            return tokenizer.split_each([text])[0]
+        tokens, [lead], stretches = array("I"), tokenizer.split_each([_LEAD]), _stretches(tokenizer, text)
+        skipped, whose = 0, f"{user} {tokenizer.fingerprint} "
+        while some := list(islice(stretches, _AT_ONCE)):
+            if len(tokens) > most:
+                raise TooManyTokens(tokens.tolist(), text)
+            keys = [hashlib.sha256((whose + each).encode()).digest() for each in some]
+            known = self._recall(keys)
+            if new := {key: each for key, each in zip(keys, some, strict=True) if key not in known}:
+                _require_few(tokenizer, "".join(new.values()), most, text)
+                split = tokenizer.split_each(list(new.values()))
+                known |= {key: array("I", ids) for key, ids in zip(new, split, strict=True)}
+            self._keep(known)
+            for key in keys:
+                tokens += known[key][skipped:]
+                skipped = len(lead)
+        return tokens.tolist()
+
+    def _recall(self, keys: list[bytes]) -> dict[bytes, "array[int]"]:
+        with self._lock:
+            return {key: entry[1] for key in keys if (entry := self._entries.get(key))}
+
+    def _keep(self, used: dict[bytes, "array[int]"]) -> None:
+        entries, now = self._entries, time.monotonic()
+        with self._lock:
+            for key, tokens in used.items():
+                if entries.pop(key, None) is None:
+                    self._size += len(tokens) + _ENTRY_TOKENS
+                entries[key] = now, tokens
+            while entries and (self._size > _MOST_TOKENS or next(iter(entries.values()))[0] < now - _KEPT_S):
+                self._size -= len(entries.popitem(last=False)[1][1]) + _ENTRY_TOKENS
+
+
+def _stretches(tokenizer: Tokenizer, text: str) -> Iterator[str]:
+    """Each but the first has `_LEAD` before it. Cuts follow line ends, so an edit moves only the nearest."""
+    start, lead = 0, ""
+    while tokenizer.splits_locally and (at := start + _STRETCH) < len(text):
+        marks = (text.find(mark, at, at + _STRETCH) for mark in "\n.")
+        gaps = _BETWEEN_WORDS.finditer(text, next((mark for mark in marks if mark > 0), at))
+        if not (cut := next((gap.end() for gap in gaps if tokenizer.ends_word(gap[0])), 0)):
+            break
+        yield lead + text[start:cut]
+        start, lead = cut, _LEAD
+    yield lead + text[start:]
+
+
+def _require_few(tokenizer: Tokenizer, uncut: str, most: int, text: str) -> None:
+    """Megabytes with no cut in them would take a tokenizer hundreds, so their start speaks for them."""
+    if len(uncut) > 2 * _SAMPLE:
+        [first] = tokenizer.split_each([uncut[:_SAMPLE]])
+        if len(first) * len(uncut) > most * _SAMPLE:
+            raise TooManyTokens(first, text)
