@@ -27,6 +27,7 @@ from enbanc.gateway.routes import admin, evaluations, keys, monitoring, native, 
 from enbanc.gateway.sign_in import providers
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status
+from enbanc.gateway.usage import routes as usage
 from enbanc.store import Damaged, NoSuchSession, Unavailable
 
 _LONGEST_URL = 16384
@@ -39,7 +40,7 @@ def build(gateway: Gateway) -> web.Application:
         handler_args={"max_line_size": _LONGEST_URL},
     )
     app[GATEWAY] = gateway
-    operators = admin, always, rosters, evaluations, monitoring, status
+    operators = admin, always, rosters, evaluations, monitoring, status, usage
     for module in (native, openai, batches, keys, precedents, *operators, openapi):
         app.add_routes(module.routes)
     page.mount(app)

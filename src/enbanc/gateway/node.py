@@ -24,6 +24,7 @@ from enbanc.gateway.http import https
 from enbanc.gateway.http.accepting import SteadySite
 from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.reading import retention
+from enbanc.gateway.usage.recording import UsageRecorder
 from enbanc.memory import collect_on_growth, return_freed_memory
 from enbanc.store import Store, StoreError, Unavailable, open_store
 from enbanc.wire import address
@@ -63,6 +64,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
     asyncio.get_running_loop().set_default_executor(MeteredThreads())
     gateway = Gateway(config, store)
     runner = await _listen(gateway, secure)
+    usage = UsageRecorder(store.usage)
     chores: list[Callable[[], Awaitable[object]]] = [
         gateway.coordinators.discover,
         gateway.coordinators.beat,
@@ -77,6 +79,8 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.damage.watch,
         partial(retention.count_minutes, store),
         partial(retention.enforce, store),
+        partial(usage.keep_observing, gateway.coordinators.feeds),
+        usage.keep_saving,
         Runner(gateway).watch,
         partial(sweep, store),
         return_freed_memory,

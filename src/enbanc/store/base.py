@@ -20,6 +20,7 @@ from enbanc.store.tables.scopes import Scopes
 from enbanc.store.tables.search import SearchIndex
 from enbanc.store.tables.sessions import Sessions
 from enbanc.store.tables.uptime import Uptime
+from enbanc.store.tables.usage import Usage
 
 
 class Store:
@@ -37,6 +38,7 @@ class Store:
         self.search = SearchIndex(self._history)
         self.files = Files(self._history)
         self.batches = Batches(self._history)
+        self.usage = Usage(self._history)
         self.erasures = Erasures(self._history)
         self.ledger = Ledger(database, self.sessions)
         self.queue = Queue(database)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
 from enbanc.domain.request import PrefillRequest, SessionRequest
+from enbanc.domain.usage import UsageReport
 from enbanc.gateway.batches import shapes as batches
 from enbanc.gateway.batches.routes import JSON_LINES
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
@@ -255,6 +256,16 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("PUT /v1/admin/masking", "Mask all of a user's or a firm's.", AlwaysMasked, MaskingRule),
         Operation("GET /v1/admin/retention", "See how long sessions are kept.", Retention),
         Operation("PUT /v1/admin/retention", "Set how long sessions are kept.", Retention, Retention),
+        Operation(
+            "GET /v1/admin/usage",
+            "See each firm's tokens, its servers' uptime and the pauses that it caused.",
+            UsageReport,
+            query={
+                "from": ("string", "The first day, such as 2027-01-01, in UTC."),
+                "to": ("string", "The last day."),
+                "by": ("string", "`day`, `month`, `year` or `all`. By default `month`."),
+            },
+        ),
         Operation("GET /v1/admin/status", "See each firm's health, and the load.", Report),
         Operation("DELETE /v1/admin/servers/{firm}/{number}", "Stop missing a server.", views.Deleted),
         Operation("DELETE /v1/admin/disputes/{firm}/{number}", "Trust a server again.", views.Deleted),

@@ -49,6 +49,8 @@ _GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")
 """Their rows go only with sessions, if ever. So a restore keeps one that a later state has lost."""
 _OF_BATCHES = ("files", "file_pieces", "batches", "batch_results", "erasures")
 """A restore takes these from the same moment as the sessions, so that a batch runs again what is missing."""
+_OF_USAGE = ("usage_totals", "usage_entries")
+"""Likewise, or a session that is restored as open would be counted again when it ends."""
 _MOVING = ("epoch", "count", "dropped")
 """Columns of `sessions` that `live` overrides while the session is open."""
 CUT_SHORT = ("cancelled", "failed", "roster_retired")
@@ -179,7 +181,7 @@ async def update_private(later: Reader, target: Database, tables: Layout, *, rep
     """Takes what no record of removals may hold, such as matters' terms, from a later state."""
     for table in tables.values():
         if (
-            table.name not in (*_OUTSIDE_DIRECTORY, *IN_A_RECORD, *_OF_BATCHES)
+            table.name not in (*_OUTSIDE_DIRECTORY, *IN_A_RECORD, *_OF_BATCHES, *_OF_USAGE)
             and SESSION_ID not in table.columns
         ):
             if replace and table.name not in _GO_WITH_SESSIONS:

@@ -29,6 +29,7 @@ _NOUNS = {
     "batches": "batch",
     "batch_results": "the result",
     "file_pieces": "the part of a line",
+    "usage_totals": "the record of usage",
     "ending": "the ending of session",
     "revocation": "the revocation of key",
     "deletion": "the deletion of session",

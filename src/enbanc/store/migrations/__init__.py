@@ -22,6 +22,7 @@ from enbanc.store.migrations import (
     strokes,
     terms,
     undeleting,
+    usage,
     waiting_requests,
 )
 
@@ -35,8 +36,10 @@ MIGRATIONS: Sequence[Migration] = (
     (
         *scopes.STEPS,
         *batches.STEPS,
+        *usage.TABLES,
         *inventory.STEPS,
         *queue.STEPS,
+        *usage.TRIGGERS,
         *checksums.STEPS,
         *undeleting.STEPS,
         *waiting_requests.STEPS,

@@ -34,6 +34,7 @@ LISTED = {
     "file_pieces": Listing("id"),
     "batches": Listing("id", ("user_id", "progress", "stop_reason", "stopped_at", "finish_reason")),
     "batch_results": Listing("id"),
+    "usage_totals": Listing("id", ("content",)),
 }
 """By table. A later version that lists more must leave this one's steps as they are."""
 

@@ -95,9 +95,9 @@ class Sessions:
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
-                 tier, warm, unread, tag)
-                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15, $16 FROM rosters
-                WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
+                 tier, warm, unread, tag, prompt_tokens)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15, $16, $17
+                FROM rosters WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             (
                 *checked,
@@ -108,6 +108,7 @@ class Sessions:
                 owner,
                 ",".join(scopes),
                 *ticket,
+                len(new.prompt),
             ),
             guard=True,
         )

@@ -1,0 +1,1 @@
+"""Each firm's usage: recording it, and the route that reports it."""
