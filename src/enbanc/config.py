@@ -137,6 +137,11 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     """With these, servers hand each other state and a text is read once, which is a third quicker or more.
     It is off because it opens a port on a network that only the firm can name. Set it wherever a firm has
     several servers. See journal/reading-once.md."""
+    metrics: Annotated[
+        str | None, _help("A host:port on which to serve /metrics, with no key.", extra=_ADDRESS)
+    ] = None
+    """With it, the firm's own Prometheus can chart this server. It is off because anyone who reaches the port
+    sees the server's load. Set it on a network that only the firm's staff reach. See journal/metrics.md."""
     without: Annotated[
         list[Capability], _help(f"A list of the capabilities to turn off: {', '.join(Capability)}.")
     ] = []

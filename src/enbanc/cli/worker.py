@@ -25,6 +25,8 @@ from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.consortium import Survey, survey
 from enbanc.worker.joining.join import enrol, read_kit
 from enbanc.worker.node import Worker
+from enbanc.worker.status.local import ask_locally
+from enbanc.worker.status.words import describe
 
 app = typer.Typer()
 _PATH = "The path to the coordinators"
@@ -100,6 +102,20 @@ def check(
         compared = compare(folder, found.tokenizer) if found and found.answered else ()
         passed &= _report(folder, itertools.chain(check_model(folder), compared))
     raise typer.Exit(0 if passed else 1)
+
+
+@app.command()
+def status(
+    file: Annotated[Path, typer.Option("--config", help="The worker.toml of a server on this machine.")],
+    server: Annotated[int | None, typer.Option(help="Its number, if it was started with this flag.")] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print every figure as JSON.")] = False,
+) -> None:
+    """Show where a running server's time goes, and its room. Exit with 0 only if it can be stopped now."""
+    snapshot = uvloop.run(ask_locally(config.load(WorkerConfig, file, {"server": server})))
+    typer.echo(
+        msgspec.json.format(msgspec.json.encode(snapshot)) if as_json else "\n".join(describe(snapshot))
+    )
+    raise typer.Exit(0 if snapshot.can_stop else 1)
 
 
 def _survey(settings: WorkerConfig) -> Survey:

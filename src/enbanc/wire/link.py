@@ -1,6 +1,6 @@
 """The messages on a firm's link. Requests and scores travel beside them, as payloads on lanes."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -135,6 +135,7 @@ class ServerReport(msgspec.Struct, tag=2):
     alarms: _Count = 0
     false_alarms: _Count = 0
     """How often it reported a twin as frozen, and how often it then heard from that one within 0.1 s."""
+    asks_cover: bool = False
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -182,10 +183,16 @@ class Revocations(msgspec.Struct, tag=8):
     pem: bytes
 
 
+Cover = Literal["covered", "room", "cap", "alone"]
+"""Whether a firm's other servers could take over from one, or else what they lack. The worst is last."""
+
+
 class Echo(msgspec.Struct, tag=9):
     """The answer to a report, by which a server times its link."""
 
     sent_at: float
+    cover: Cover | None = None
+    """If the report asked for it."""
 
 
 class Offers(msgspec.Struct, tag=10):

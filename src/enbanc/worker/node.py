@@ -66,6 +66,8 @@ from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
 from enbanc.worker.record import DisclosureLog
 from enbanc.worker.scorer import Scorer, warm
+from enbanc.worker.status.timesheet import Timesheet
+from enbanc.worker.status.watch import Watch
 from enbanc.worker.testimony import give_testimony
 from enbanc.worker.twins.network import Twins
 
@@ -122,6 +124,7 @@ class Worker:
         self._pacer = Pacer(config)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = ServerReport()
+        self.timesheet = Timesheet(time.monotonic())
         self._record = DisclosureLog(Path(config.record)) if config.record else None
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -137,7 +140,7 @@ class Worker:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
             jobs += [self._follow_settings(), self._leases(), self.twins.run(self.credentials)]
-            jobs += [self.dialler.run(lambda: Uplink(self))]
+            jobs += [self.dialler.run(lambda: Uplink(self)), Watch(self, self._report).run()]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
@@ -211,23 +214,27 @@ class Worker:
 
     async def _passes(self) -> NoReturn:
         while True:
-            while sum(uplink.congested() for uplink in self._uplinks()):  # noqa: ASYNC110
+            while sum(uplink.congested() for uplink in self._uplinks()):
+                self.timesheet.begin("link", time.monotonic())
                 await asyncio.sleep(0.002)
             while self.summonses:
                 await self._testify(*self.summonses.popleft())
             while wait_s := self.scorer.linger(time.monotonic()):
+                self.timesheet.begin("idle", time.monotonic())
                 self.asked.clear()
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(wait_s):
                         await self.asked.wait()
-            started = self._pacer.now()
+            started, began = self._pacer.now(), time.monotonic()
             self.twins.deliver()
             work = self.scorer.next_pass(time.monotonic())
             self._report_reuse()
             if work is None:
+                self.timesheet.begin("other", began)
                 if not await self.evaluations.take_turn(idle=True):
                     await self._idle(started)
                 continue
+            self.timesheet.begin_pass(began, work.read, work.scored, self.scorer.token_s)
             self.twins.begin_pass(self.scorer.lasts_s(work))
             for answer in await self._pacer.run(work.run, work.tokens, started):
                 if route := self.routes.get(answer.feed):
@@ -236,6 +243,7 @@ class Worker:
                     if self._record:
                         self._record.add(uplink.identity.name, model, answer)
             self.twins.end_pass()
+            self.timesheet.begin("other", time.monotonic())
             self._report.passes += 1
             self._report.scored += work.scored
             self._report.read += work.read
@@ -253,6 +261,7 @@ class Worker:
             await (self._pacer.run(run, read, started) if read else self._pacer.aside(run))
             self._report.read += read
         elif not self.summonses:
+            self.timesheet.begin("idle", time.monotonic())
             self.asked.clear()
             await self.asked.wait()
 
@@ -304,6 +313,8 @@ class Uplink(Channel[ToWorker]):
         self.needed: frozenset[str] | None = None
         self.capabilities: frozenset[Capability] = frozenset()
         """Those that both ends have named."""
+        self.echo = Echo(-math.inf)
+        """The latest."""
         self._worker = worker
         self._feeds: dict[int, int] = {}
         self._window = Window(least=16 << 10, first=32 << 10, most=link.MAX_ANSWER, target_s=0.25)
@@ -384,6 +395,7 @@ class Uplink(Channel[ToWorker]):
                 worker.evaluations.ask(self._feeds[lane], worker.scorer.model(self._feeds[lane]), message)
                 worker.asked.set()
             case Echo(sent_at):
+                self.echo = message
                 self._round_trip_s = min(self._round_trip_s, max(time.monotonic() - sent_at, 0))
             case Notice(reason):
                 if worker.notices.get(self.identity.name) != reason:

@@ -90,6 +90,11 @@ class Scorer:
     def load(self) -> Load:
         return Load(self.homes, self._meter.token_s if self._meter.is_sure else 0, self.leaving)
 
+    @property
+    def token_s(self) -> float:
+        """As in `load`, but a guess while it is not measured."""
+        return self._meter.token_s
+
     def held(self, feed: int) -> int:
         """The room that a feed's homes take."""
         return mirror.held if (mirror := self._mirrors.get(feed)) else 0

@@ -32,7 +32,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.forest.work import Tagged
 from enbanc.tuning import Tuning
-from enbanc.wire.link import Load
+from enbanc.wire.link import Cover, Load
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Span
 
@@ -234,6 +234,10 @@ class Engine:
     def may_leave(self, link: int) -> bool:
         """Whether a server that is leaving is of no more use to its twins."""
         return self._dispatch.may_leave(link)
+
+    def cover(self, link: int, silent: list[int]) -> Cover:
+        """Whether a server's twins could take over from it, less those with these numbers."""
+        return self._dispatch.cover(link, silent)
 
     def limit(self, link: int, open_tokens: int | None) -> None:
         """Note how many tokens of open sessions a server can hold, if there is a limit."""

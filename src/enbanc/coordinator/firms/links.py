@@ -6,7 +6,7 @@ import shlex
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Coroutine, Iterable
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 import structlog
@@ -35,6 +35,7 @@ from enbanc.wire.leases import Lease
 from enbanc.wire.link import (
     Accused,
     Certificate,
+    Cover,
     Describe,
     Description,
     Echo,
@@ -211,7 +212,7 @@ class Downlink(Channel[FromWorker]):
         match message:
             case ServerReport() if self.hello:
                 self._report = message
-                self.send(Echo(message.sent_at))
+                self.send(Echo(message.sent_at, self._cover() if message.asks_cover else None))
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.overhear(seat, message.load)
@@ -387,6 +388,10 @@ class Downlink(Channel[FromWorker]):
             release=hello.release,
             lacks=sorted(all_but(self.capabilities)),
         )
+
+    def _cover(self) -> Cover:
+        covers = [panel.cover(seat, self.heard_at) for panel, seat in self._lanes.values()]
+        return max(covers, key=get_args(Cover).index) if covers else "covered"
 
     def _carry(self) -> None:
         for lane, (panel, _) in self._lanes.items():

@@ -19,7 +19,7 @@ from enbanc.wire.channel import encode
 from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.leases import Claim, Lease
-from enbanc.wire.link import Hello, Offer
+from enbanc.wire.link import Cover, Hello, Offer
 
 _IDLE_S = 0.5
 """The oldest that the echo of a server that owes nothing can be: too old to vouch for it, but not overdue."""
@@ -165,6 +165,11 @@ class Panel:
         self._stuck = max(lags.values()) >= _HUNG_S or not self.unseated().isdisjoint(silent)
         absent = self.unseated().union(silent)
         return [firm for firm in self.firms if firm in absent], silent
+
+    def cover(self, link: int, now: float) -> Cover:
+        twins = {each: seat for each, seat in self.seats.items() if seat.firm == self.seats[link].firm}
+        silent = [seat.number for each, seat in twins.items() if now - self.well_at(each) >= SILENCE_S]
+        return self.engine.cover(link, silent)
 
     def unseated(self) -> set[str]:
         return set(self.firms) - {self.firms[seat.firm] for seat in self.seats.values()}

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from enbanc.coordinator.placement.carrier import Carrier
+from enbanc.coordinator.placement.cover import cover
 from enbanc.coordinator.placement.health import TRANSITIONS, Health, Sign
 from enbanc.coordinator.placement.homes import Homes
 from enbanc.coordinator.placement.loads import SERVER, fit_span
@@ -23,7 +24,7 @@ from enbanc.decoding.arrays import F32, F64, U8, Records
 from enbanc.forest.scores import Head
 from enbanc.forest.work import ABSENT, NO_SOURCE, STAND_IN, STANDBY, Tagged
 from enbanc.tuning import Tuning
-from enbanc.wire.link import Load
+from enbanc.wire.link import Cover, Load
 from enbanc.wire.spans import Span
 
 _INSPECT_S = 0.2
@@ -156,6 +157,10 @@ class Dispatch:
         held = self._links[link]
         server = held.server
         return held.head.leaving and self._homes.may_leave(server.firm, server.server, self._servers)
+
+    def cover(self, link: int, silent: list[int]) -> Cover:
+        server = self._links[link].server
+        return cover(self._servers[server.firm], server.server, self.room().used_at(server.firm), silent)
 
     def keep_to(self, span: Span) -> None:
         self._homes.span = span

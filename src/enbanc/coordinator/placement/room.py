@@ -113,6 +113,9 @@ class Room:
             self._used[_at(homes)] += size + DRAFTS
         return homes
 
+    def used_at(self, firm: int) -> F64:
+        return np.asarray(self._used[firm])
+
     @property
     def overflows(self) -> bool:
         return bool((self._used > self._ceilings).any())
