@@ -64,7 +64,7 @@ async def test_only_a_reader_of_the_identity_folder_is_answered(tmp_path: Path) 
         return "figures"
 
     config = WorkerConfig(firm="a", identity=str(tmp_path), models=["m"], coordinators=["c:1"])
-    serving, file = asyncio.create_task(answer_locally(config, look)), tmp_path / "status-0.json"
+    serving = asyncio.create_task(answer_locally(file := tmp_path / "status-0.json", look))
     await until(file.exists)
     assert file.stat().st_mode & 0o077 == 0
     reader, writer = await asyncio.open_connection("127.0.0.1", json.loads(file.read_text())["port"])

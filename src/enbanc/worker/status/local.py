@@ -31,11 +31,11 @@ class _Contact(msgspec.Struct):
     secret: bytes
 
 
-def _file(config: WorkerConfig) -> Path:
-    return Path(config.identity) / f"status-{config.server}.json"
+def contact_file(identity: Path, server: int) -> Path:
+    return identity / f"status-{server}.json"
 
 
-async def answer_locally(config: WorkerConfig, look: Callable[[], Awaitable[Snapshot]]) -> None:
+async def answer_locally(file: Path, look: Callable[[], Awaitable[Snapshot]]) -> None:
     secret = secrets.token_bytes(32)
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -47,23 +47,23 @@ async def answer_locally(config: WorkerConfig, look: Callable[[], Awaitable[Snap
     try:
         with contextlib.closing(await asyncio.start_server(answer, _HOST, 0)) as server:
             contact = _Contact(server.sockets[0].getsockname()[1], secret)
-            await asyncio.to_thread(write_private, _file(config), msgspec.json.encode(contact))
+            await asyncio.to_thread(write_private, file, msgspec.json.encode(contact))
             await asyncio.Event().wait()
     except OSError as error:
         structlog.get_logger().warning("`enbanc worker status` will not find this server", reason=str(error))
 
 
 async def ask_locally(config: WorkerConfig) -> Snapshot:
-    name = f"{config.firm}/{config.server}"
+    name, file = f"{config.firm}/{config.server}", contact_file(Path(config.identity), config.server)
     try:
-        contact = msgspec.json.decode(_file(config).read_bytes(), type=_Contact)
+        contact = msgspec.json.decode(file.read_bytes(), type=_Contact)
         async with asyncio.timeout(_PATIENCE_S):
             reader, writer = await asyncio.open_connection(_HOST, contact.port)
             with contextlib.closing(writer):
                 writer.write(contact.secret)
                 return msgspec.json.decode(await reader.readline(), type=Snapshot)
     except PermissionError:
-        raise NoAnswer(f"{_file(config)} cannot be read; run this as the server's own user") from None
+        raise NoAnswer(f"{file} cannot be read; run this as the server's own user") from None
     except TimeoutError:
         raise NoAnswer(f"{name} has not answered for {_PATIENCE_S:g} s; it may be frozen") from None
     except (OSError, ValueError):

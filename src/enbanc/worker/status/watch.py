@@ -11,7 +11,7 @@ from enbanc.chores import persist
 from enbanc.wire.capabilities import RELEASE
 from enbanc.wire.link import ServerReport
 from enbanc.wire.ticks import until_tick
-from enbanc.worker.status.local import answer_locally
+from enbanc.worker.status.local import answer_locally, contact_file
 from enbanc.worker.status.snapshot import ModelRoom, Snapshot, stopping
 from enbanc.worker.status.timesheet import MARK_S
 
@@ -29,8 +29,9 @@ class Watch:
 
     async def run(self) -> None:
         config = self._worker.config
+        contact = contact_file(self._worker.credentials.folder, config.server)
         async with asyncio.TaskGroup() as group:
-            group.create_task(answer_locally(config, self._with_stopping))
+            group.create_task(answer_locally(contact, self._with_stopping))
             if where := config.metrics:
                 from enbanc.worker.status.metrics import serve_metrics  # A web server takes 10 MB to load.
 
