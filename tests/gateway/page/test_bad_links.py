@@ -92,7 +92,7 @@ async def test_a_start_that_ends_late_leaves_her_next_clause_alone(
 
 @pytest.mark.parametrize(
     ("name", "method", "pattern"),
-    [("Edit and continue", "POST", "**/cancel"), ("Delete", "DELETE", "**/v1/sessions/*")],
+    [("Edit and continue", "POST", "**/cancel*"), ("Delete", "DELETE", "**/v1/sessions/*")],
 )
 async def test_a_slow_button_does_not_pull_her_from_her_typing(
     page: Page, rig: Rig, name: str, method: str, pattern: str

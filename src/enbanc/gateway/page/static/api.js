@@ -2,7 +2,7 @@
 
 const PASSING = [0, 408, 429, 502, 503, 504];
 const UNSURE = [0, 408, 500, 502, 504];
-const TIMEOUT_MS = 45_000;
+export const TIMEOUT_MS = 45_000;
 
 /** A refusal. Its status is 0 if there was no answer at all. If it is `unsure`, the request may have taken effect. */
 export class ApiError extends Error {
@@ -78,3 +78,6 @@ export class Api {
 }
 
 export const sessionPath = (id, rest = "") => `v1/sessions/${encodeURIComponent(id)}${rest}`;
+
+/** The same, for an answer without the session's prompt, which may be a whole contract. */
+export const outputPath = (id, rest = "") => sessionPath(id, `${rest}?prompt=0`);

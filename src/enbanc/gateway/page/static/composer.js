@@ -1,11 +1,12 @@
-// The form for a new clause, and for editing and continuing an earlier one.
+// The form for a new clause, for the next one of a contract, and for editing and continuing an earlier one.
 
-import { byId, counted, element, number, say } from "./dom.js";
+import { byId, counted, element, number, say, whileBusy } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
 import { beingRead, collect, readFile } from "./files.js";
 import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
 import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
+import { Prefill } from "./prefill.js";
 import { countWords, hasWords, isRevision, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
 import { REUSED, STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
@@ -18,10 +19,13 @@ const PLACEHOLDERS = {
   revise: "Make the obligations mutual",
 };
 const SLOW_MS = 1500;
-const ORPHANED = "The draft that this continues has been deleted. You can still send this text, but a reload will lose it.";
+/** Characters. A field takes long to lay out more, so such a text is shown only when she asks. */
+const FOLDED = 20_000;
+const ORPHANED = "The draft that this came from has been deleted. You can still send this text, but a reload will lose it.";
 const TYPED_SINCE = "What you typed after starting is not in this draft. It is still in the form: go back to see it.";
 const STARTED_SINCE = "The text that you sent earlier has started as a draft, which is in your list.";
 const UNREAD = "Nothing was sent yet. Read what the firms will get, and then start again.";
+const UNAPPROVED = "Nothing was sent yet. Read what the firms will get, and then approve it.";
 const UNREAD_AGAIN = "Read what the firms will get before you start again.";
 
 /** The slot that is set while a form keeps text of which an earlier version has started as a draft. */
@@ -34,11 +38,12 @@ export class Composer {
   #fields = this.#form.elements;
   #problem = byId("composer-problem");
   #masking;
+  #prefill;
   /** Whether the models follow instructions. */
   #chat;
-  /** The address's view: new, edit or revise. */
+  /** The address's view: new, next, edit or revise. */
   #view = "new";
-  /** The session that is being edited or revised. Its `deleted` is set if it goes meanwhile. */
+  /** The session that is being edited or revised, or whose contract this has. Its `deleted` is set if it goes meanwhile. */
   #earlier = null;
   #signal = null;
   /** The signal of the visit that is waiting for a start, if one is. */
@@ -59,10 +64,11 @@ export class Composer {
       const onclick = () => this.#replace({ precedent, opening });
       byId("examples").append(element("button", { type: "button", className: "chip", onclick }, name));
     }
-    this.#masking = new Masking(api, () => {
-      const { prompt, messages, matter, parent } = this.#request;
-      return this.hasText && { prompt, messages, matter, parent };
-    });
+    this.#prefill = new Prefill(api);
+    this.#masking = new Masking(api, () => this.hasText && this.#text, () => this.#reviewPrefill());
+    byId("approve").onclick = () => whileBusy(byId("approve"), () => this.#approve());
+    byId("unfold").onclick = () => this.#focus("precedent");
+    byId("close-contract").onclick = () => this.#replace({ precedent: "" }, "", "Take the contract out of the form?");
     offerPublished(api, (precedent) => this.#replace({ precedent }));
     byId("open-file").onclick = () => byId("file").click();
     byId("file").onchange = () => this.#readFile();
@@ -90,10 +96,14 @@ export class Composer {
     this.#form.reset();
     if (this.#chat) this.#fill({ mode: "instruct" });
     if (earlier) {
-      const { precedent, opening } = split(earlier);
+      const { precedent, instruction, opening } = split(earlier);
       const clause = opening + earlier.text;
-      this.#fill(inherited(earlier));
-      this.#fill(view === "edit" ? { precedent, opening: clause } : { precedent: earlier.wholeClause ?? clause });
+      const texts = {
+        edit: { precedent: [precedent, instruction].filter(Boolean).join("\n\n"), opening: clause },
+        next: { precedent, mode: instruction ? "instruct" : "new", masked: Boolean(earlier.masking) },
+        revise: { precedent: earlier.wholeClause ?? clause },
+      };
+      this.#fill({ ...inherited(earlier), ...texts[view] });
     }
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
@@ -105,7 +115,10 @@ export class Composer {
     byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
     byId("modes").hidden = view !== "new" || !this.#chat;
     this.#fields.precedent.readOnly = byId("sources-of-precedent").hidden = view === "edit" && earlier.messages.length > 0;
-    byId("edit-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
+    byId("close-contract").hidden = this.#fields.precedent.readOnly;
+    byId("next-hint").hidden = view !== "next";
+    this.#fold();
+    byId("edit-back").href = byId("next-back").href = earlier ? `#/draft/${earlier.id}` : "#/";
     this.#sayDoubt();
     this.#form.hidden = false;
     this.#refresh();
@@ -119,6 +132,7 @@ export class Composer {
 
   close() {
     this.#form.hidden = true;
+    this.#prefill.leave();
     this.#form.reset();
     this.#masking.clear();
   }
@@ -141,7 +155,8 @@ export class Composer {
 
   /** One of new, instruct, revise and edit. */
   get #mode() {
-    return this.#view === "new" && this.#chat ? this.#values.mode : this.#view;
+    if (!["new", "next"].includes(this.#view)) return this.#view;
+    return this.#chat ? this.#fields.mode.value : "new";
   }
 
   /** Whether the models are to write out an earlier clause, from its start or from where they broke off. */
@@ -158,7 +173,7 @@ export class Composer {
     const { precedent, opening, matter, max_tokens, temperature, frequency_penalty, stop_at_clause_end, seed } = this.#values;
     return {
       ...(this.#earlier && inherited(this.#earlier)),
-      parent: this.#earlier?.deleted ? null : this.#earlier?.id,
+      [this.#view === "next" ? "mask_like" : "parent"]: this.#earlier?.deleted ? null : this.#earlier?.id,
       ...join(this.#mode, precedent, opening, this.#earlier),
       matter: matter.replace(/[\s\p{Cc}]+/gu, " ").trim().toWellFormed(),
       max_tokens: this.#revising ? null : Number(max_tokens), // The gateway fits it to the clause.
@@ -168,6 +183,12 @@ export class Composer {
       stop_at_clause_end: stop_at_clause_end && !this.#revising && this.#mode !== "instruct",
       seed: seed.trim() ? Number(seed) : null,
     };
+  }
+
+  /** As much of the request as decides what the firms get. */
+  get #text() {
+    const { prompt, messages, chat_template_kwargs, matter, parent, mask_like } = this.#request;
+    return { prompt, messages, chat_template_kwargs, matter, parent, mask_like };
   }
 
   #changed() {
@@ -198,7 +219,38 @@ export class Composer {
     this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
     const file = beingRead(this.#slot);
     say(byId("file-remarks"), file ? `Reading ${file}…` : this.#fields.remarks.value, "wait");
+    byId("examples").hidden ||= this.#view === "next" || this.#fields.precedent.hidden;
     this.#masking.refresh();
+    this.#reviewPrefill();
+  }
+
+  #fold(folded = this.#fields.precedent.value.length > FOLDED) {
+    const text = folded ? this.#fields.precedent.value : "";
+    [this.#fields.precedent.hidden, byId("folded").hidden] = [folded, !folded];
+    byId("folded-start").textContent = text.slice(0, 400).toWellFormed();
+    byId("folded-words").textContent = counted(countWords(text), "word");
+  }
+
+  #reviewPrefill() {
+    const takesContract = ["new", "instruct"].includes(this.#mode);
+    this.#prefill.review(takesContract ? this.#fields.precedent.value : "", this.#masking.outgoing);
+  }
+
+  /** The firms get all that the preview shows, with any words that she has typed so far, or nothing. */
+  async #approve() {
+    const [signal, text, { opening }] = [this.#signal, this.#text, this.#values];
+    this.#masking.addTyped();
+    const agreed = await this.#masking.agreed().catch((error) => error);
+    if (signal.aborted) return;
+    if (agreed instanceof Error) return report(this.#problem, agreed);
+    if (!agreed) return this.#pointAtPreview(UNAPPROVED);
+    const ownLines = (text.messages ? opening.trim() : opening).split("\n").length;
+    const contract = this.#masking.outgoing.split("\n").slice(0, -ownLines).join("\n");
+    this.#sayDoubt();
+    this.#masking.enlarge(false);
+    this.#focusEnd();
+    const refusal = this.#prefill.start({ ...text, mask: agreed.mask, preview: agreed.read?.preview }, contract);
+    refusal.then((error) => error?.code === "preview_changed" && !signal.aborted && this.#masking.renew());
   }
 
   async #readFile() {
@@ -228,13 +280,14 @@ export class Composer {
     }
   }
 
-  #replace(values, remarks = "") {
+  #replace(values, remarks = "", question = "Replace the text that is in the form?") {
     const typed = Object.keys(values).some((name) => {
       const { value } = this.#fields[name];
       return value.trim() && !EXAMPLES.some((example) => example[name] === value);
     });
-    if (this.#form.hidden || (typed && !confirm("Replace the text that is in the form?"))) return;
+    if (this.#form.hidden || (typed && !confirm(question))) return;
     this.#fill({ ...values, remarks });
+    this.#fold();
     this.#changed();
     this.#focusEnd();
   }
@@ -249,7 +302,13 @@ export class Composer {
 
   #refuse(field, message) {
     say(this.#problem, message);
-    this.#fields[field].focus();
+    this.#focus(field);
+  }
+
+  #focus(field) {
+    if (field === "precedent") this.#fold(false);
+    this.#masking.enlarge(false);
+    this.#fields[field]?.focus();
   }
 
   #submit(count) {
@@ -284,7 +343,7 @@ export class Composer {
     } catch (error) {
       if ("inDoubt" in error) this.#onStarted([], signal);
       if (error.code === REUSED) keep(partlySent(slot), true);
-      if (error.param === "parent") return announceDeleted(source);
+      if (["parent", "mask_like"].includes(error.param)) return announceDeleted(source);
       if (!signal.aborted) this.#explain(error, words);
     } finally {
       clearTimeout(slow);
@@ -314,7 +373,7 @@ export class Composer {
     error.inDoubt ??= inDoubt(this.#slot);
     const advice = error.passing && !error.inDoubt ? " Your text is still here. Try again shortly." : "";
     report(this.#problem, error, explainStart(error, countWords(`${precedent} ${opening}`)) + advice);
-    if (!error.passing) this.#fields[error.param === "prompt" && precedent ? "precedent" : error.param]?.focus();
+    if (!error.passing) this.#focus(error.param === "prompt" && precedent ? "precedent" : error.param);
   }
 
   #pointAtPreview(message) {

@@ -11,9 +11,11 @@ export function element(tag, properties = {}, ...children) {
   return made;
 }
 
-/** Show `message` in `box`, or hide the box if there is none. */
-export function say(box, message = "", tone = "error") {
+/** Show `message` in `box`, or hide the box if there is none. A bar shows the share that is `done`, if given. */
+export function say(box, message = "", tone = "error", done = null) {
   box.textContent = message;
+  box.ariaLive = done === null ? null : "off"; // Or a screen reader would say every step.
+  if (done !== null) box.append(element("progress", { value: done, ariaHidden: true }));
   box.dataset.tone = tone;
   box.hidden = !message;
 }

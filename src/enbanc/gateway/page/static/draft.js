@@ -1,18 +1,21 @@
 // One session: its text as it is committed, and what can be done with it.
 
-import { ALWAYS, persist, sessionPath } from "./api.js";
+import { ALWAYS, outputPath, persist, sessionPath, sleep } from "./api.js";
 import { byId, counted, dateTime, element, say, whileBusy } from "./dom.js";
 import { announceDeleted, formSlot } from "./kept.js";
-import { marked, outgoing, preview } from "./masking.js";
+import { showText } from "./longtext.js";
+import { outgoing, preview, showMasked } from "./masking.js";
 import { pointOut } from "./placeholders.js";
 import { countWords, isRevision, split } from "./prompt.js";
 import { report } from "./refusals.js";
-import { notice, stop, watch } from "./session.js";
+import { sayState, stop, watch } from "./session.js";
 import { Sources } from "./sources.js";
 import { STARTING, UNANSWERED, abortStarts, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
 import { markState } from "./states.js";
 
 const MARGIN_PX = 24;
+/** A draft's account of its time is complete this long after its end. */
+const ACCOUNT_MS = 1500;
 const TAGS = { kept: "span", inserted: "ins", deleted: "del" };
 const CHANGED =
   "Nothing was sent, because the firms would not get what they got for this draft. Read what they would get now, " +
@@ -40,6 +43,7 @@ export class Draft {
     byId("generated").append(this.#text);
     this.#action("stop", (session) => this.#stop(session));
     this.#action("edit", (session) => this.#rework("edit", session));
+    byId("next").onclick = () => (location.hash = `#/next/${this.#session.id}`);
     this.#action("revise", (session) => this.#rework("revise", session));
     this.#action("reseed", (session) => this.#reseed(session, 1));
     this.#action("compare", (session) => this.#reseed(session, 3));
@@ -50,15 +54,17 @@ export class Draft {
 
   /** Show the session, and follow it until it ends or `signal` aborts. */
   async open(session, signal, remark) {
-    const { precedent, opening } = split(session);
+    const { precedent, instruction, opening } = split(session);
     [this.#session, this.#signal] = [session, signal];
     this.#text.data = session.text;
     byId("opening").textContent = opening;
-    byId("precedent").textContent = precedent;
-    byId("precedent-title").textContent = session.messages.length ? "Instruction" : "Precedent";
+    for (const [name, text] of Object.entries({ precedent, instruction })) {
+      showText(byId(name), text);
+      Object.assign(byId(`${name}-box`), { hidden: !text, open: false });
+    }
+    byId("next").hidden = !precedent;
     byId("redline-box").hidden = true;
-    Object.assign(byId("precedent-box"), { hidden: !precedent, open: false });
-    byId("sent").replaceChildren(...(session.masking ? marked(session.masking) : []));
+    showMasked(byId("sent"), session.masking);
     Object.assign(byId("sent-box"), { hidden: !session.masking?.masks.length, open: false });
     byId("draft-title").textContent = session.matter || "Draft clause";
     byId("draft-facts").textContent = `${dateTime(session.created_at)} · seed ${session.seed}`;
@@ -72,16 +78,19 @@ export class Draft {
     this.#sources.open(session, signal);
     if (session.parent) {
       const gone = (error) => error.status === 404 && this.orphan(session.parent);
-      this.#api.read(sessionPath(session.parent), { signal }).catch(gone);
+      this.#api.read(outputPath(session.parent), { signal }).catch(gone);
     }
     const again = formSlot("again", session.id);
     if (awaited(again)) this.#attempt(() => this.#await(awaited(again).outcome));
     else if (inDoubt(again)) say(this.#problem, UNANSWERED, "wait");
+    say(byId("slow-reason"), session.slow_reason ?? "", "plain");
+    const wasOpen = !session.finish_reason;
     const watching = watch(this.#api, session, signal, (text) => this.#update(text));
     // Show the words that are being written, or else the place where the models took over.
     const lines = byId(session.finish_reason ? "opening" : "generated").getBoundingClientRect();
     scrollBy(0, Math.max(0, hiddenBelow(lines) + (session.finish_reason ? innerHeight / 4 : 0)));
     await watching;
+    if (wasOpen) this.#sayWhySlow(session, signal);
     if (isRevision(session)) await this.#showRedline(session, signal);
   }
 
@@ -109,11 +118,17 @@ export class Draft {
     if (session.finish_reason && document.activeElement === byId("stop")) byId("edit").focus({ preventScroll: true });
     byId("stop").hidden = Boolean(session.finish_reason);
     byId("draft-words").textContent = counted(countWords(byId("clause").textContent), "word");
-    say(byId("draft-notice"), ...notice(session));
+    sayState(byId("draft-notice"), session);
     pointOut(session, byId("clause"), byId("made-up"));
     if (following) scrollBy(0, Math.max(0, endHidden()));
     this.#sources.refresh();
     this.#on.changed(session);
+  }
+
+  async #sayWhySlow({ id }, signal) {
+    await sleep(ACCOUNT_MS);
+    const ended = await this.#api.read(outputPath(id), { signal }).catch(() => null);
+    if (ended?.slow_reason && !signal.aborted) say(byId("slow-reason"), ended.slow_reason, "plain");
   }
 
   async #showRedline({ id }, signal) {
@@ -178,7 +193,7 @@ export class Draft {
 
   #showChange(masking) {
     this.#read = masking;
-    byId("would-get").replaceChildren(...marked(masking));
+    showMasked(byId("would-get"), masking);
     Object.assign(byId("would-get-box"), { hidden: false, open: true }).scrollIntoView({ block: "center" });
     say(this.#problem, inDoubt(formSlot("again", this.#session.id)) ? `${CHANGED} ${UNANSWERED}` : CHANGED, "wait");
   }

@@ -25,7 +25,7 @@ let visit = new AbortController();
 let remark = "";
 
 function address() {
-  const [, view, ids] = location.hash.match(/^#\/(draft|edit|revise|compare)\/([\w-]+(?:,[\w-]+){0,2})$/) ?? [];
+  const [, view, ids] = location.hash.match(/^#\/(draft|edit|next|revise|compare)\/([\w-]+(?:,[\w-]+){0,2})$/) ?? [];
   return { view, ids: ids?.split(",") ?? [] };
 }
 

@@ -1,6 +1,6 @@
 // The user's own drafts: searched and paged by the gateway, so the list is as quick with 10,000 as with 10.
 
-import { persist, sessionPath } from "./api.js";
+import { outputPath, persist } from "./api.js";
 import { byId, dateTime, element, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { explain, retrying } from "./refusals.js";
@@ -144,7 +144,7 @@ export class History {
     for (const [id, { open }] of [...this.#rows]) {
       if (!open || page.data.some((session) => session.id === id)) continue;
       const gone = (error) => error.status === 404 && announceDeleted(id);
-      await this.#api.read(sessionPath(id)).then((session) => this.update(session), gone);
+      await this.#api.read(outputPath(id)).then((session) => this.update(session), gone);
     }
   }
 

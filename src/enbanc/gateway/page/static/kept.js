@@ -1,6 +1,6 @@
 // What a tab keeps for its user across a reload. None of it may outlive her signing out, or its draft.
 
-import { sessionPath } from "./api.js";
+import { outputPath } from "./api.js";
 
 const PREFIX = "enbanc.#";
 /** A slot that ends with a draft's id goes with that draft. */
@@ -50,7 +50,7 @@ function dropDraft(id) {
 export function dropOrphans(api, onScreen = []) {
   const edited = slots().map((slot) => slot.split("/")[1]);
   for (const id of new Set([...onScreen, ...edited].filter(Boolean))) {
-    api.read(sessionPath(id)).catch((error) => error.status === 404 && announceDeleted(id));
+    api.read(outputPath(id)).catch((error) => error.status === 404 && announceDeleted(id));
   }
 }
 

@@ -1,18 +1,22 @@
 // What the firms will get: the gateway's placeholders for the text in the form, and her changes to them.
 
-import { persist } from "./api.js";
-import { byId, counted, element, say } from "./dom.js";
+import { ALWAYS, persist } from "./api.js";
+import { byId, counted, element, percent, say } from "./dom.js";
+import { showText } from "./longtext.js";
 import { explain, retrying } from "./refusals.js";
+import { postSlowly } from "./stream.js";
 
 const TYPING_MS = 400;
+const FINDING = "Finding names, addresses and amounts";
 
-export const outgoing = ({ prompt, messages }) => messages.map(({ content }) => content).join("\n\n") || prompt;
+export const outgoing = ({ prompt, messages = [] }) => messages.map(({ content }) => content).join("\n\n") || prompt;
 
 /** Only the gateway knows which spellings are one term, so terms are compared exactly here. */
 const without = (terms, others) => terms.filter((term) => !others.includes(term));
 
 /** What the firms would get for this request. A session that is given its `preview` sends that or nothing. */
-export const preview = (api, body, signal) => api.read("v1/masks", { method: "POST", body, signal });
+export const preview = (api, body, signal = ALWAYS, onProgress = () => {}) =>
+  postSlowly(api, "v1/masks", body, signal, onProgress);
 
 /** Those of `terms` that are spellings of `term`. The gateway shows it by letting their Hide overrule its release. */
 async function spellings(api, term, terms, signal) {
@@ -25,12 +29,8 @@ async function spellings(api, term, terms, signal) {
   return found;
 }
 
-/** The masked text, with each placeholder marked. */
-export function marked(masking) {
-  const real = new Map(masking.masks.map(({ placeholder, text }) => [placeholder, text]));
-  const parts = outgoing(masking).split(/(\[[^[\]]*\])/);
-  return parts.map((part) => (real.has(part) ? element("mark", { title: real.get(part) }, part) : part));
-}
+/** Show the masked text in `box`, if there is one, with each placeholder marked. */
+export const showMasked = (box, masking) => showText(box, masking ? outgoing(masking) : "", masking?.masks);
 
 /** A warning about the terms that she asked to hide and that matched nothing, or "". */
 export function hidNothing(masking) {
@@ -41,6 +41,7 @@ export function hidNothing(masking) {
 export class Masking {
   #api;
   #request;
+  #onShown;
   #fields = byId("composer").elements;
   #asked = null;
   /** The preview on screen, and the request that it answers. */
@@ -51,10 +52,10 @@ export class Masking {
   /** Aborted once she hides a term or leaves the form, after which no earlier release may take anything back. */
   #releasing = new AbortController();
 
-  /** `request` gives the form's text, matter and parent, or false if it has no text. */
-  constructor(api, request) {
-    this.#api = api;
-    this.#request = request;
+  /** `request` gives the form's text, matter and parent, or false if it has no text. `onShown` hears of each preview. */
+  constructor(api, request, onShown) {
+    [this.#api, this.#request, this.#onShown] = [api, request, onShown];
+    byId("enlarge").onclick = () => this.enlarge(byId("enlarge").ariaExpanded !== "true");
     byId("hide-term").onclick = () => this.addTyped();
     byId("to-masking").onclick = () => byId("masking").scrollIntoView();
     byId("term").onkeydown = (event) => {
@@ -71,6 +72,18 @@ export class Masking {
 
   get #body() {
     return { ...this.#request(), mask: this.#fields.masked.checked && this.#choices };
+  }
+
+  /** The text that the firms would get, as far as she has been shown it. */
+  get outgoing() {
+    const known = this.#fields.masked.checked ? this.#shown : this.#request();
+    return known ? outgoing(known) : null;
+  }
+
+  /** Give the preview the form's whole width, in place of the fields, or take that back. */
+  enlarge(large) {
+    byId("composer").classList.toggle("checking", large);
+    Object.assign(byId("enlarge"), { ariaExpanded: large, textContent: large ? "Back to the form" : "Check it at full size" });
   }
 
   /** A session's `mask`, and the preview that she has `read`. Null if the firms would get anything else. */
@@ -111,12 +124,15 @@ export class Masking {
 
   refresh() {
     const [request, body] = [this.#request(), this.#body];
-    if (JSON.stringify(body) === this.#asked) return;
+    const asked = JSON.stringify(body);
+    if (asked === this.#asked) return;
     this.#cancel();
-    this.#asked = JSON.stringify(body);
+    this.#asked = asked;
     byId("masking").hidden = !body.mask;
+    if (!body.mask) this.enlarge(false);
     if (!body.mask || !request) return this.clear();
     byId("masking").ariaBusy = true;
+    if (!this.#shown && byId("finding").hidden) say(byId("finding"), `${FINDING}…`, "busy");
     this.#typing = setTimeout(() => this.#fetch(body, this.#preview.signal), TYPING_MS);
   }
 
@@ -134,8 +150,11 @@ export class Masking {
 
   async #fetch(body, signal) {
     const problem = byId("masking-problem");
+    const onProgress = ({ searched, length }) => {
+      say(byId("finding"), `${FINDING}: ${percent(searched / length, 0)}. No firm gets anything meanwhile.`, "busy", searched / length);
+    };
     try {
-      const masking = await persist(() => preview(this.#api, body, signal), signal, retrying(problem));
+      const masking = await persist(() => preview(this.#api, body, signal, onProgress), signal, retrying(problem));
       if (!signal.aborted) this.#show(masking);
     } catch (error) {
       if (signal.aborted) return;
@@ -161,24 +180,27 @@ export class Masking {
     [this.#shown, this.#answered] = [masking, masking && this.#asked];
     const chip = (...parts) => this.#chip(...parts);
     const sent = masking ? outgoing(masking) : "";
-    const hidden = masking?.masks.filter(({ placeholder }) => sent.includes(placeholder)) ?? [];
+    const { has, onlyTheEnd } = showMasked(byId("outgoing"), masking);
+    const hidden = masking?.masks.filter(({ placeholder }) => has.has(placeholder)) ?? [];
     const [released, unmatched] = [masking?.terms.release ?? [], masking?.unmatched ?? []];
     byId("masks").replaceChildren(
       ...hidden.map((mask) => chip(mask.text, "release", "Let the firms see this", element("mark", {}, mask.placeholder))),
       ...released.map((term) => chip(term, "hide", "Hide this again", "is sent as it is")),
       ...unmatched.map((term) => chip(term, "forget", "Take this term back", "hides nothing")),
     );
-    byId("outgoing").replaceChildren(...(masking ? marked(masking) : []));
     byId("outgoing-box").hidden = byId("to-masking").hidden = !masking;
     byId("to-masking").textContent = `${counted(hidden.length, "term")} hidden: see what the firms will get`;
-    // A published precedent comes first and has no placeholder.
-    if (!byId("outgoing").scrollTop) byId("outgoing").scrollTop = byId("outgoing").querySelector("mark")?.offsetTop - 40;
+    byId("enlarge").hidden = byId("outgoing").childElementCount < 2;
+    if (byId("enlarge").hidden) this.enlarge(false);
+    bringIntoSight(byId("outgoing"), onlyTheEnd);
+    say(byId("finding"));
     byId("masking").ariaBusy = false;
     say(byId("masking-problem"), hidNothing(masking), "wait");
     // A release goes with its words, or it would be saved in whichever matter the form is next used for.
     const { hide, release } = this.#choices;
     const inUse = release.filter((term) => sent.includes(term));
     if (masking && inUse.length < release.length) this.#set({ hide, release: inUse });
+    this.#onShown();
   }
 
   /** Put `term` on one list and take it off the other. To forget it takes it off both. */
@@ -213,4 +235,11 @@ export class Masking {
     this.#fields.terms.value = JSON.stringify({ hide, release, seen: Object.fromEntries(ofReleases) });
     this.#fields.terms.dispatchEvent(new Event("input", { bubbles: true }));
   }
+}
+
+/** Her words after a long contract if she is `typing` them, or else the end of a published precedent. */
+function bringIntoSight(box, typing) {
+  const top = (node) => node?.getBoundingClientRect().top;
+  if (typing) box.scrollTop = box.scrollHeight;
+  else if (!box.scrollTop) box.scrollTop = top(box.querySelector("mark")) - top(box) - 40;
 }

@@ -3,6 +3,7 @@
 import { LAYOUTS } from "./layouts.js"; // The gateway writes it, from domain/layouts.py.
 
 const GAP = "\n\n";
+const AFTER_PRECEDENT = LAYOUTS.instruct[0].content.replace(/\{\w+\}/g, "");
 
 const user = (content) => ({ role: "user", content: content.toWellFormed() });
 const assistant = (content) => ({ role: "assistant", content: content.toWellFormed() });
@@ -22,13 +23,20 @@ export function join(mode, precedent, words, earlier) {
   const lead = precedent.trim() && precedent.trimEnd() + GAP;
   if (earlier?.messages.length) return { messages: [...instructions(earlier), assistant(words)] };
   // The gateway counts `clause_start` in code points, which a string's length is not.
-  return { prompt: (lead + words).toWellFormed(), clause_start: [...lead].length };
+  return { prompt: (lead + words).toWellFormed(), clause_start: lead.length - (lead.match(/[^\0-\uffff]/gu)?.length ?? 0) };
 }
 
+/** The `precedent`, which `join` puts back as it was, any `instruction`, and the clause's `opening`. */
 export function split(session) {
-  const lead = [...session.prompt].slice(0, session.clause_start).join("");
-  const asked = instructions(session).slice(-2).map(({ content }) => content).join(GAP);
-  return { precedent: asked || lead.trimEnd(), opening: session.prompt.slice(lead.length) };
+  const { prompt, clause_start } = session;
+  let end = 0;
+  for (let count = 0; count < clause_start; count++) end += prompt.codePointAt(end) > 0xffff ? 2 : 1;
+  const [turns, opening] = [instructions(session), prompt.slice(end)];
+  if (!turns.length) return { precedent: prompt.slice(0, end).trimEnd(), instruction: "", opening };
+  const asked = turns.slice(-2).map(({ content }) => content).join(GAP);
+  const at = turns.length === 1 ? asked.lastIndexOf(AFTER_PRECEDENT) : -1;
+  if (at < 0) return { precedent: "", instruction: asked, opening };
+  return { precedent: asked.slice(0, at), instruction: asked.slice(at + AFTER_PRECEDENT.length), opening };
 }
 
 export const isRevision = (session) => instructions(session).some(({ role }) => role === "assistant");

@@ -1,15 +1,17 @@
 // Loading, following and stopping a session, for any view that shows one.
 
-import { ALWAYS, persist, sessionPath, sleep } from "./api.js";
-import { counted, listed, number, say } from "./dom.js";
+import { ALWAYS, outputPath, persist, sessionPath, sleep } from "./api.js";
+import { counted, listed, number, percent, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { retrying } from "./refusals.js";
+import { isBeingRead } from "./states.js";
 import { follow, ifStreamIsFree } from "./stream.js";
 
 const POLL_MS = 500;
 const QUEUED_POLL_MS = 3000;
 const UNSTOPPED = "There is no answer yet, so it may be that the draft is still being written. Trying again…";
 const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
+export const READING = "The firms are reading your text.";
 const NOTHING_ADDED =
   "The models added nothing: they take the clause to be complete. " +
   "To go on, choose “Edit and continue” and write the first words of the next sentence.";
@@ -44,30 +46,31 @@ export async function watch(api, session, signal, onChange) {
   const on = {
     connected: running,
     resumed: running,
-    queued: ({ place, wait_s }) => change({ place, wait_s }),
+    queued: ({ place, wait_s }) => change({ place, wait_s, reading: null }),
+    reading: (reading) => change({ reading, place: null }),
     paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
     lost: () => change({ lost: true }),
-    commit: ({ start, tokens, text }) => change({ count: start + tokens.length, place: null }, text),
+    commit: ({ start, tokens, text }) => change({ count: start + tokens.length, place: null, reading: null }, text),
   };
   const stream = () => follow(api, session.id, session.count, signal, on);
   let ending = null;
   while (!ending) ending = (await ifStreamIsFree(stream)) ?? (await poll(api, session, signal, change));
   const { text, finish_reason, error, unknown_placeholders = [] } = ending;
   // Deleting a session ends its stream just as stopping it does.
-  if (finish_reason === "cancelled") await persist(() => api.read(sessionPath(session.id), { signal }), signal);
-  change({ finish_reason, error, unknown_placeholders, waiting_for: [], place: null }, text);
+  if (finish_reason === "cancelled") await persist(() => api.read(outputPath(session.id), { signal }), signal);
+  change({ finish_reason, error, unknown_placeholders, waiting_for: [], place: null, reading: null }, text);
 }
 
 /** Catch up once without a stream. Returns what the stream's `done` event would, if the session has ended. */
 async function poll(api, session, signal, change) {
   await sleep(session.place && session.wait_s ? QUEUED_POLL_MS : POLL_MS);
-  const ask = () => api.read(sessionPath(session.id), { signal });
+  const ask = () => api.read(outputPath(session.id), { signal });
   const now = await persist(ask, signal, () => change({ lost: true }));
-  const { state, waiting_for, place, wait_s, count, text, finish_reason } = now;
+  const { state, waiting_for, place, wait_s, reading, count, text, finish_reason } = now;
   signal.throwIfAborted();
   const added = text.slice(session.text.length);
   if (finish_reason) return { ...now, text: added };
-  if (count >= session.count) change({ state, waiting_for, place, wait_s, count }, added);
+  if (count >= session.count) change({ state, waiting_for, place, wait_s, reading, count }, added);
   return null;
 }
 
@@ -75,26 +78,35 @@ async function poll(api, session, signal, change) {
 export async function stop(api, session, signal, box) {
   if (session.finish_reason) return;
   const tell = (message) => signal.aborted || say(box, message, "wait");
-  await persist(() => api.read(sessionPath(session.id, "/cancel"), { method: "POST" }), ALWAYS, () => tell(UNSTOPPED));
+  await persist(() => api.read(outputPath(session.id, "/cancel"), { method: "POST" }), ALWAYS, () => tell(UNSTOPPED));
   tell("");
 }
 
-function estimate(seconds) {
-  if (!seconds || seconds < 10) return "shortly";
-  if (seconds < 55) return `in about ${10 * Math.round(seconds / 10)} seconds`;
-  return `in about ${counted(Math.round(seconds / 60), "minute")}`;
+function roughly(seconds) {
+  if (seconds < 10) return `about ${counted(seconds, "second")}`;
+  if (seconds < 88) return `about ${5 * Math.round(seconds / 5)} seconds`;
+  return `about ${counted(Math.max(2, Math.round(seconds / 60)), "minute")}`;
 }
 
-/** The message and tone that explain the session's state, if it needs any. */
-export function notice({ lost, waiting_for, place, wait_s, finish_reason, error, text }) {
+/** Explain the session's state in `box`, if it needs that. `noun` is what she takes the session for. */
+export const sayState = (box, session, noun = "draft") => say(box, ...notice(session, noun));
+
+function notice(session, noun) {
+  const { lost, waiting_for, place, wait_s, reading, finish_reason, error, text } = session;
   if (lost) return [RECONNECTING, "wait"];
   if (waiting_for.length) {
     const why = "Every word needs every firm's model. Drafting will resume by itself.";
     return [`Paused: waiting for ${listed(waiting_for)}. ${why}`, "wait"];
   }
+  if (reading) {
+    const [done, left] = [reading.read / reading.total, reading.wait_s ? `, ${roughly(reading.wait_s)} left` : ""];
+    return [`The firms are reading the contract: ${percent(done, 0)}${left}.`, "busy", done];
+  }
+  if (isBeingRead(session)) return [READING, "busy"];
   if (place) {
-    const when = `and should start ${estimate(wait_s)}. It keeps its place if you close this page.`;
-    return [`The service is busy. This draft is number ${number(place)} in the queue, ${when}`, "wait"];
+    const estimate = wait_s >= 10 ? `in ${roughly(wait_s)}` : "shortly";
+    const when = `and should start ${estimate}. It keeps its place if you close this page.`;
+    return [`The service is busy. This ${noun} is number ${number(place)} in the queue, ${when}`, "wait"];
   }
   if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
   const [message, tone] = ENDINGS[finish_reason] ?? [];

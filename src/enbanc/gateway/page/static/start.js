@@ -20,7 +20,7 @@ export const REUSED = "idempotency_key_reused";
 const MOST_SEED = Number.MAX_SAFE_INTEGER;
 const INHERITED = [
   "max_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "k", "reconstruction",
-  "stop", "stop_at_clause_end", "ignore_eos", "matter",
+  "stop", "stop_at_clause_end", "ignore_eos", "matter", "chat_template_kwargs",
 ];
 
 /** By the place that each was made from, the starts that this page is waiting for. */

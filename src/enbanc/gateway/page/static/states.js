@@ -2,6 +2,7 @@
 
 const LABELS = {
   queued: ["Queued", "wait"],
+  reading: ["Reading", "busy"],
   running: ["Writing", "busy"],
   paused: ["Paused", "wait"],
   stop: ["Complete", "good"],
@@ -11,8 +12,13 @@ const LABELS = {
   failed: ["Failed", "error"],
 };
 
+/** Whether the firms are at its prompt. A short one has no `reading`, and only heads the queue. */
+export const isBeingRead = ({ reading, place, wait_s }) => Boolean(reading) || (place === 1 && wait_s === null);
+
 /** Show the session's state in `badge`, and return the badge. */
-export function markState(badge, { state, place, finish_reason }) {
-  [badge.textContent, badge.dataset.tone] = LABELS[finish_reason ?? (place && state === "running" ? "queued" : state)];
+export function markState(badge, session) {
+  const { state, place, finish_reason } = session;
+  const unpaused = isBeingRead(session) ? "reading" : place ? "queued" : state;
+  [badge.textContent, badge.dataset.tone] = LABELS[finish_reason ?? (state === "paused" ? state : unpaused)];
   return badge;
 }

@@ -1,6 +1,8 @@
 // A session's events, resumed after any cut. EventSource cannot send a key, so this reads the stream itself.
 
-import { lost, persist, sessionPath } from "./api.js";
+import { ApiError, TIMEOUT_MS, lost, persist, sessionPath } from "./api.js";
+
+const EVENTS = "text/event-stream";
 
 /** The gateway sends a heartbeat every 5 s, so a longer silence means a dead connection. */
 const SILENCE_MS = 15_000;
@@ -18,38 +20,59 @@ export async function ifStreamIsFree(stream) {
 }
 
 /**
- * Call `on.commit`, `on.queued`, `on.paused` and `on.resumed` from output token `after` on, and return the `done` event.
- * `on.lost` and `on.connected` tell of the connection.
+ * Call `on.commit`, `on.queued`, `on.reading`, `on.paused` and `on.resumed` from output token `after` on,
+ * and return the `done` event. `on.lost` and `on.connected` tell of the connection.
  */
 export function follow(api, id, after, signal, on) {
-  async function attempt() {
-    const silence = new AbortController();
-    let timer;
-    const heard = () => {
-      clearTimeout(timer);
-      timer = setTimeout(() => silence.abort(), SILENCE_MS);
-    };
-    heard();
-    try {
-      const path = sessionPath(id, `/stream?after=${after}&queued=1`);
-      const response = await api.open(path, { signal: AbortSignal.any([signal, silence.signal]) });
-      on.connected();
-      for await (const { name, data } of events(response, heard)) {
-        signal.throwIfAborted();
-        if (name === "done") return data;
-        if (name === "commit") {
-          if (data.start !== after) break;
-          after += data.tokens.length;
-        }
-        on[name]?.(data);
+  async function attempt(silence, heard) {
+    const path = sessionPath(id, `/stream?after=${after}&queued=1&reading=1`);
+    const response = await api.open(path, { signal: AbortSignal.any([signal, silence]) });
+    on.connected();
+    for await (const { name, data } of events(response, heard)) {
+      signal.throwIfAborted();
+      if (name === "done") return data;
+      if (name === "commit") {
+        if (data.start !== after) break;
+        after += data.tokens.length;
       }
-      throw lost();
-    } finally {
-      clearTimeout(timer);
-      silence.abort();
+      on[name]?.(data);
     }
+    throw lost();
   }
-  return persist(attempt, signal, on.lost);
+  return persist(() => unlessSilent(SILENCE_MS, attempt), signal, on.lost);
+}
+
+/** The answer to a POST. One that takes long comes as the last of a stream, after events for `onProgress`. */
+export function postSlowly(api, path, body, signal, onProgress) {
+  return unlessSilent(TIMEOUT_MS, async (silence, heard) => {
+    const headers = { Accept: EVENTS };
+    const response = await api.open(path, { method: "POST", body, headers, signal: AbortSignal.any([signal, silence]) });
+    if (!response.headers.get("Content-Type")?.startsWith(EVENTS)) return response.json().catch(() => Promise.reject(lost()));
+    for await (const { name, data } of events(response, heard)) {
+      signal.throwIfAborted();
+      if (name === "error") throw new ApiError(data.error.type === "invalid_request_error" ? 400 : 503, data.error);
+      if (name !== "progress") return data;
+      onProgress(data);
+    }
+    throw lost();
+  });
+}
+
+/** `work` gets a signal that aborts after `ms`, and a function that starts that wait anew. */
+async function unlessSilent(ms, work) {
+  const silence = new AbortController();
+  let timer;
+  const heard = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), ms);
+  };
+  heard();
+  try {
+    return await work(silence.signal, heard);
+  } finally {
+    clearTimeout(timer);
+    silence.abort();
+  }
 }
 
 async function* events(response, heard) {
