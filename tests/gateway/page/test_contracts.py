@@ -1,5 +1,6 @@
 """A whole contract is opened once, checked, read ahead, and used for clause after clause."""
 
+import re
 from pathlib import Path
 
 import docx
@@ -124,3 +125,15 @@ async def test_a_long_contract_is_folded_until_she_asks_for_it(page: Page, rig: 
     await button(page, "Show all of it").click()
     await expect(field).to_be_focused()
     await expect(field).to_have_value(long)
+
+
+async def test_one_cut_leaves_room_for_her_words_and_the_draft(page: Page, rig: Rig) -> None:
+    await rig.widen(2000)
+    await sign_in(page, rig.url, rig.user.key)
+    await page.locator("[name=max_tokens]").select_option("1280")
+    await page.locator("[name=precedent]").fill(CONTRACT)
+    await expect(problem := page.locator("#masking-problem")).to_contain_text("ut about")
+    cut = int(re.search(r"about (\d+) words", await problem.text_content())[1])
+    await page.locator("[name=precedent]").fill(CONTRACT.rsplit(maxsplit=cut)[0])
+    await page.get_by_label("Opening words").fill("The Licensee shall pay the fees, and " * 10)
+    assert (await rig.store.sessions.get(await press(page, "Start drafting"))).settings.max_tokens == 1280

@@ -185,10 +185,10 @@ export class Composer {
     };
   }
 
-  /** As much of the request as decides what the firms get. */
+  /** As much of the request as decides what the firms get, and whether that fits. */
   get #text() {
-    const { prompt, messages, chat_template_kwargs, matter, parent, mask_like } = this.#request;
-    return { prompt, messages, chat_template_kwargs, matter, parent, mask_like };
+    const { prompt, messages, chat_template_kwargs, matter, parent, mask_like, max_tokens } = this.#request;
+    return { prompt, messages, chat_template_kwargs, matter, parent, mask_like, max_tokens };
   }
 
   #changed() {
@@ -365,14 +365,14 @@ export class Composer {
     this.#onStarted(sessions, signal, [typedSince && TYPED_SINCE, ...remarks].filter(Boolean).join(" "));
   }
 
-  #explain(error, { precedent, opening }) {
+  #explain(error, { precedent }) {
     if (error.code === "preview_changed") {
       this.#masking.renew();
       return this.#pointAtPreview(explain(error));
     }
     error.inDoubt ??= inDoubt(this.#slot);
     const advice = error.passing && !error.inDoubt ? " Your text is still here. Try again shortly." : "";
-    report(this.#problem, error, explainStart(error, countWords(`${precedent} ${opening}`)) + advice);
+    report(this.#problem, error, explainStart(error) + advice);
     if (!error.passing) this.#focus(error.param === "prompt" && precedent ? "precedent" : error.param);
   }
 

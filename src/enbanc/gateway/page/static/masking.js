@@ -160,7 +160,7 @@ export class Masking {
       if (signal.aborted) return;
       this.#show(null);
       this.#offerToForget();
-      say(problem, explain(error));
+      say(problem, explain(error, !this.#fields.opening.value.trim()));
     }
   }
 

@@ -54,7 +54,7 @@ export class Prefill {
       watching.signal.throwIfAborted();
       await watch(this.#api, state, watching.signal, () => watching.signal.aborted || this.#show(state));
     } catch (error) {
-      if (!watching.signal.aborted) this.#forget(error.unsure ? UNANSWERED : explain(error));
+      if (!watching.signal.aborted) this.#forget(error.unsure ? UNANSWERED : explain(error, true));
       return error;
     }
   }

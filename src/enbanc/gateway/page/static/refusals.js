@@ -4,16 +4,18 @@ import { sleep } from "./api.js";
 import { counted, say } from "./dom.js";
 
 const PROBE_MS = 2000;
+/** The room to leave after a contract for an instruction or an opening. */
+const OWN_WORDS = 200;
 const BUSY = "The service is busy. Try again in a minute.";
 const UNAVAILABLE = "The service is unavailable for the moment.";
 
-/** By the gateway's code, then by the field at fault, then by status. `words` counts her text, if it is known. */
+/** By the gateway's code, then by the field at fault, then by status. */
 const WORDING = {
-  context_length_exceeded({ message, param }, words) {
-    if (param === "max_tokens") return WORDING.max_tokens;
-    const [has, limit] = message.match(/\d[\d,]*/g)?.map((figure) => Number(figure.replaceAll(",", ""))) ?? [];
-    const excess = 10 * Math.ceil((words * (1 - limit / has)) / 10);
-    return `The text is too long for the models. Cut ${excess > 0 ? `about ${counted(excess, "word")}` : "some"} of it.`;
+  context_length_exceeded({ message, param }, wordsToCome) {
+    const excess = Number(message.match(/cut about ([\d,]+) words/)?.[1].replaceAll(",", ""));
+    const amount = excess ? `about ${counted(excess + (wordsToCome ? OWN_WORDS : 0), "word")}` : "some";
+    if (param !== "max_tokens") return `The text is too long for the models. Cut ${amount} of it.`;
+    return `The text leaves no room for a draft of this length. Choose a shorter limit, or cut ${amount} of the text.`;
   },
   body_too_large: "The text is far too long for the models. Keep only the clauses that matter.",
   over_fair_share: "Many of your drafts are being written. Stop one, or try again in a minute.",
@@ -40,10 +42,11 @@ const WORDING = {
   504: UNAVAILABLE,
 };
 
-export function explain(error, words) {
+/** `wordsToCome` says that she has yet to add her own words to the text. */
+export function explain(error, wordsToCome = false) {
   if (error instanceof DOMException) return error.message; // Its code is the browser's.
   const wording = WORDING[error.code] ?? WORDING[error.param] ?? WORDING[error.status] ?? error.message;
-  return typeof wording === "function" ? wording(error, words) : wording;
+  return typeof wording === "function" ? wording(error, wordsToCome) : wording;
 }
 
 /** Say what went wrong. If an outage was why, say so too when it is over. */

@@ -60,10 +60,10 @@ export function start(api, place, { body, read, count, sent }) {
 }
 
 /** Why there is no draft to show. */
-export function explainStart(error, words) {
+export function explainStart(error) {
   if (error.code === REUSED) return HAD_STARTED;
-  if (!error.inDoubt) return explain(error, words);
-  return error.unsure ? UNANSWERED : `${explain(error, words)} ${UNANSWERED}`;
+  if (!error.inDoubt) return explain(error);
+  return error.unsure ? UNANSWERED : `${explain(error)} ${UNANSWERED}`;
 }
 
 async function postAll(api, place, { body, read, count }, signal) {
