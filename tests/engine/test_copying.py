@@ -73,3 +73,24 @@ def test_a_text_of_one_token_costs_no_more_to_search_than_an_ordinary_one():
 
     ordinary = np.random.default_rng(0).integers(3, 60, 200).tolist() * 80
     assert min(cost([7] * 16_000) for _ in range(3)) < 3 * min(cost(ordinary) for _ in range(3))
+
+
+def test_a_passage_is_copied_as_well_from_deep_in_a_long_text():
+    class Quoter(MadeUp):
+        context = 131_072
+
+        def probabilities(self, handle, prefix):
+            row = np.full(self.vocabulary.size, 1e-5, np.float32)
+            row[PASSAGE[4 + len(prefix) - len(prompt)]] = 0.999
+            return row
+
+    before, after = np.split(np.random.default_rng(1).integers(3, 20, 125_000), [110_000])
+    prompt = [1, *before.tolist(), *PASSAGE, *after.tolist(), *PASSAGE[:4]]
+    rig = Rig([1], models=[Quoter(0)], answer_s=0.04)
+    rig.engine.open("s", prompt, 0, SETTINGS, 0)
+    while rig.engine.sessions:
+        rig.step()
+        rig.score(0)
+        rig.deliver(0)
+    assert rig.written["s"] == PASSAGE[4:144]
+    assert len(rig.decided) < 30

@@ -1,3 +1,4 @@
+import hashlib
 from collections import Counter
 
 import numpy as np
@@ -12,7 +13,7 @@ from enbanc.models.firms import load_model
 from enbanc.models.ngram.estimate import kneser_ney, witten_bell
 from enbanc.models.ngram.folder import read_model, write_model
 from enbanc.models.ngram.luck import name_lucky, new_tiers
-from enbanc.models.ngram.mixture import TERMS, find_terms, new_mixture, unname
+from enbanc.models.ngram.mixture import TERMS, add_repeatedly, find_terms, new_mixture, unname
 from enbanc.models.ngram.prefix import add_counts, clear_counts, new_counts
 from enbanc.models.ngram.table import hashed
 from enbanc.models.standins import build_standins, public_tokens, standin_tokenizer
@@ -184,3 +185,22 @@ def test_writing_over_a_loaded_models_files_changes_no_score(folder):
     with (folder / "unigram").open("r+b") as file:
         file.write(np.full(32000, 1 / 32000, np.float32).tobytes())
     np.testing.assert_array_equal(model.probabilities(0, prefix), before)
+
+
+def test_skipping_additions_changes_no_bit_even_in_ties():
+    rng = np.random.default_rng(0)
+    for _ in range(3000):
+        total, times = np.float32(2 ** rng.uniform(-30, 0) * (rng.random() > 0.05)), int(rng.integers(5000))
+        each = np.float32(rng.integers(1, 2 ** rng.integers(1, 25)) * 2.0 ** -rng.integers(20, 50))
+        plain = np.add.accumulate(np.append(total, np.full(times, each)))[-1]
+        assert add_repeatedly(total, each, times) == plain
+
+
+def test_what_a_session_has_counted_of_one_long_text_changes_no_score_of_another():
+    model, text = load_model(build_standins(3).firms[0]), public_tokens()[:128_000]
+    edited = text.copy()
+    edited[5000] = 31_000
+    for prefix in text[:9000], text[:9100], text[:20_000], text, edited, edited[:7000], text[:50]:
+        model.forget(2)
+        np.testing.assert_array_equal(model.probabilities(1, prefix), model.probabilities(2, prefix))
+    assert hashlib.sha256(model.probabilities(1, text)).hexdigest()[:16] == "be6fc727eb289cbd"

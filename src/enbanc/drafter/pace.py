@@ -3,7 +3,6 @@
 import random
 import time
 from collections import defaultdict
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -25,17 +24,20 @@ class Pace(NamedTuple):
 
 
 @kernel
-def _run(cached: I64, batch: Batch, salts: I64) -> int:
-    tokens, trunk = 0, (0, 0, 0)
-    digests = np.zeros(1 + (batch.asks["trunk_size"] + batch.asks["branch_size"]).max(), np.int64)
+def _run(cached: I64, batch: Batch, places: I64, trunks: I64) -> int:
+    """`trunks[places]` has the size and digest of each position's trunk as last seen, and its salt."""
+    tokens = 0
     for index, ask in enumerate(batch.asks):
-        if trunk != (ask["handle"], ask["trunk"], ask["trunk_size"]):
-            trunk, digests[0] = (ask["handle"], ask["trunk"], ask["trunk_size"]), salts[index]
-            for at in range(ask["trunk_size"]):
-                digests[at + 1] = mix(digests[at], batch.tokens[ask["trunk"] + at])
-        size = ask["trunk_size"]
-        for at in range(ask["branch_size"]):
-            digests[size + 1], size = mix(digests[size], batch.tokens[ask["branch"] + at]), size + 1
+        known, trunk = trunks[places[index]], batch.tokens[ask["trunk"] :][: ask["trunk_size"]]
+        branch = batch.tokens[ask["branch"] :][: ask["branch_size"]]
+        if not 0 < known[0] <= len(trunk):
+            known[0], known[1] = 0, known[2]
+        new, size = trunk[known[0] :], 0
+        digests = np.full(1 + len(new) + len(branch), known[1])
+        for part in new, branch:
+            for token in part:
+                digests[size + 1], size = mix(digests[size], token), size + 1
+        known[0], known[1] = len(trunk), digests[len(new)]
         while True:
             cached[digests[size] % _CACHED], size, tokens = digests[size], size - 1, tokens + 1
             if size <= 0 or cached[digests[size] % _CACHED] == digests[size]:
@@ -44,20 +46,26 @@ def _run(cached: I64, batch: Batch, salts: I64) -> int:
 
 
 class Cached:
-    """The prefixes whose keys and values a network would hold, for each session by itself."""
+    """The prefixes whose keys and values a network would hold, for each session by itself.
+
+    Until it is forgotten, a session's trunk only grows.
+    """
 
     def __init__(self) -> None:
-        self._digests = np.zeros(_CACHED, np.int64)
-        self._salts: defaultdict[int, int] = defaultdict(partial(random.Random(0).getrandbits, 62))
-        """By handle. A session that is forgotten gets a new one, and so finds nothing cached."""
+        self._digests, salts = np.zeros(_CACHED, np.int64), random.Random(0)
+        self._trunks: defaultdict[int, list[int]] = defaultdict(lambda: [0, 0, salts.getrandbits(62)])
+        """By handle. A session that is forgotten gets a new salt, and so finds nothing cached."""
 
     def forget(self, handle: int) -> None:
-        self._salts.pop(handle, None)
+        self._trunks.pop(handle, None)
 
     def run(self, batch: Batch) -> int:
         """The tokens that a pass scores or must read first."""
         handles, places = np.unique(batch.asks["handle"], return_inverse=True)
-        return _run(self._digests, batch, np.array([self._salts[each] for each in handles.tolist()])[places])
+        trunks = np.array([self._trunks[each] for each in handles.tolist()])
+        tokens = _run(self._digests, batch, places, trunks)
+        self._trunks.update(zip(handles.tolist(), trunks.tolist(), strict=True))
+        return tokens
 
 
 class _Paced(Model):

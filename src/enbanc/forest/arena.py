@@ -6,10 +6,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.jit import kernel
 
 _SMALLEST = 1 << 16
+_RUN = np.dtype([("start", np.int64), ("size", np.int64), ("filled", np.int64)])
 
 
 @kernel
@@ -17,8 +18,9 @@ def _move(old: NDArray[Any], new: NDArray[Any], starts: I64, sizes: I64) -> int:
     end = 0
     for run in range(len(starts)):
         if sizes[run] > 0:
+            source, target = old[starts[run] :], new[end:]  # Only plain indices are vectorized.
             for at in range(sizes[run]):
-                new[end + at] = old[starts[run] + at]
+                target[at] = source[at]
             starts[run] = end
             end += sizes[run]
     return end
@@ -47,6 +49,29 @@ class Arena:
             self.data = data
         self._end += size
         return self._end - size
+
+
+class Runs:
+    """An arena with a run for each slot. How far one is `filled` is for its user to keep."""
+
+    def __init__(self) -> None:
+        self.rows: Records = np.zeros(0, _RUN)
+        self._arena = Arena(np.int32)
+
+    @property
+    def data(self) -> I32:
+        return self._arena.data
+
+    def renew(self, slot: int, size: int) -> I32:
+        """Give a slot a new run in place of its last. Other runs may move."""
+        self.rows = grown(self.rows, slot + 1)
+        start = self.spare(size)
+        self.rows[slot] = start, size, 0
+        return self.data[start : start + size]
+
+    def spare(self, size: int) -> int:
+        """Where `size` numbers may go until the next call."""
+        return self._arena.take(size, lambda: (self.rows["start"], self.rows["size"]))
 
 
 def grown(array: NDArray[Any], length: int) -> NDArray[Any]:

@@ -4,16 +4,21 @@ The token that followed the longest earlier match is a candidate. How far to tru
 drafter says, is learnt from verdicts in a table of counts that holds no text. See journal/copying.md.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.coordinator.policy.evidence import UNSEEN
+from enbanc.coordinator.policy.trigrams import fill, look_up
 from enbanc.decoding.arrays import I32, Records
 from enbanc.decoding.lanes import LANES, lanes_between, lowest_bit
 from enbanc.decoding.noise import boost
 from enbanc.drafter.messages import GUESSES
+from enbanc.forest.arena import Runs
 from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel, lean_kernel
+from enbanc.pinning import pinned
 
 _LENGTHS, _BOOSTS = 8, 4
 _MATCHES = _LENGTHS * _BOOSTS * 2
@@ -24,9 +29,37 @@ _MEMORY = 4000
 """About how many verdicts each cell remembers."""
 _MOST_COMPARED = 2048
 """The tokens that one search may compare. A text that repeats itself would match in full everywhere."""
+_LONG_TEXT, _SCANNED = 4096, 1024
+"""A text that comes longer than the first is indexed, all but so many last tokens."""
+_MOST_INDEXED = 64
+"""The places that one search takes from the index."""
 
 _CELL = np.dtype([(name, np.float64) for name in ("won", "lost", "due_to_win", "due_to_lose")])
 """How often the token was right and wrong, and how often it should have been by the drafter's chances."""
+
+
+class Search(NamedTuple):
+    indexes: Records
+    """For each slot, the run of `numbers` that is its index. That of a short text is empty."""
+    numbers: I32
+    recent: I32
+    """Working memory for a node's last tokens, last first."""
+    ends: I32
+    """And for the places where they may match."""
+
+
+class Indexes:
+    def __init__(self, longest_match: int) -> None:
+        self._runs = runs = Runs()
+        recent, ends = np.zeros(longest_match, np.int32), np.zeros(_MOST_COMPARED, np.int32)
+        self.search = pinned(Search(runs.rows, runs.data, recent, ends))
+
+    def renew(self, slot: int, text: I32) -> None:
+        runs, (_, _, recent, ends) = self._runs, self.search
+        indexed = len(text) - _SCANNED if len(text) > _LONG_TEXT and len(recent) >= 3 else 0
+        fill(runs.renew(slot, 2 * indexed), text)
+        if self.search.indexes is not runs.rows or self.search.numbers is not runs.data:
+            self.search = pinned(Search(runs.rows, runs.data, recent, ends))
 
 
 def new_copies() -> Records:
@@ -58,23 +91,33 @@ def _places(text: I32, first: int, token: int) -> int:
 
 
 @lean_kernel
-def _best_match(text: I32, recent: I32, known: int, belief: np.void) -> None:
+def _candidates(text: I32, index: I32, recent: I32, ends: I32) -> int:
+    """Write the places where a match could end, and return how many they are."""
+    count = look_up(index, text, recent, ends[:_MOST_INDEXED]) if len(index) else 0
+    for first in range(len(index) // 2, len(text) - 1, LANES):
+        lanes = _places(text[:-1], first, recent[0])
+        while lanes and count < len(ends):
+            ends[count], count, lanes = first + lowest_bit(lanes), count + 1, lanes & lanes - 1
+    return count
+
+
+@lean_kernel
+def _best_match(text: I32, ends: I32, recent: I32, known: int, belief: np.void) -> None:
     best, best_length, best_boost, best_score = NONE, 0, 0.0, 0.0
-    longest, longest_other, longest_token, last, compared = 0, 0, NONE, recent[0], 0
-    for first in range(0, len(text) - 1, LANES):
-        lanes = _places(text[:-1], first, last)
-        while lanes and compared < _MOST_COMPARED:
-            end, lanes = first + lowest_bit(lanes), lanes & lanes - 1
-            length, token = _match_length(text, end, recent, known), text[end + 1]
-            compared += length
-            if token != longest_token:
-                longest_other = max(longest_other, min(length, longest))
-            if length > longest:
-                longest, longest_token = length, token
-            lift = boost(belief["key"], token, belief["heat"])
-            score = length**3 * lift
-            if score > best_score:
-                best, best_length, best_boost, best_score = token, length, lift, score
+    longest, longest_other, longest_token, compared = 0, 0, NONE, 0
+    for end in ends:
+        if compared >= _MOST_COMPARED:
+            break
+        length, token = _match_length(text, end, recent, known), text[end + 1]
+        compared += length
+        if token != longest_token:
+            longest_other = max(longest_other, min(length, longest))
+        if length > longest:
+            longest, longest_token = length, token
+        lift = boost(belief["key"], token, belief["heat"])
+        score = length**3 * lift
+        if score > best_score:
+            best, best_length, best_boost, best_score = token, length, lift, score
     belief["copied"] = best
     if best != NONE:
         contested = best_length <= (longest_other if best == longest_token else longest)
@@ -85,8 +128,9 @@ def _best_match(text: I32, recent: I32, known: int, belief: np.void) -> None:
 
 
 @inline_kernel
-def find_copy(nodes: Nodes, trunks: Trunks, belief: np.void, node: int, recent: I32) -> None:
-    """Look for the node's last tokens in its trunk, once. `recent` is working memory for them, last first."""
+def find_copy(nodes: Nodes, trunks: Trunks, belief: np.void, node: int, search: Search) -> None:
+    """Look for the node's last tokens in its trunk, once."""
+    indexes, numbers, recent, ends = search
     if belief["copied"] != UNSEEN or belief["missing"] < 1 or not len(recent):
         return
     slot, size = nodes.slot[node], nodes.size[node]
@@ -96,7 +140,8 @@ def find_copy(nodes: Nodes, trunks: Trunks, belief: np.void, node: int, recent: 
             recent[back], node = nodes.token[node], nodes.parent[node]
         else:
             recent[back] = text[size - back - 1]
-    _best_match(text, recent, known, belief)
+    index = numbers[indexes[slot]["start"] :][: indexes[slot]["size"]]
+    _best_match(text, ends[: _candidates(text, index, recent, ends)], recent, known, belief)
 
 
 @lean_kernel

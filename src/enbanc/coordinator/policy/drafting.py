@@ -7,15 +7,17 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guesses, new_hints, unguessed
+from enbanc.coordinator.policy.copying import Indexes
 from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses, widened
-from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, questions, survey
+from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, survey
 from enbanc.coordinator.policy.odds import curves, learn, new_odds
+from enbanc.coordinator.policy.questions import questions
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.decoding.arrays import F32, I64, Batch, Lists, Records
+from enbanc.decoding.arrays import F32, I64, Lists, Records
 from enbanc.drafter.guard import Guarded, no_guesses
 from enbanc.drafter.messages import GUESSES, SESSION, Brief
 from enbanc.drafter.remote import Remote
-from enbanc.forest.arena import grown
+from enbanc.forest.arena import Runs, grown
 from enbanc.forest.trees import NONE
 from enbanc.models.base import Model
 from enbanc.pinning import pinned
@@ -41,7 +43,9 @@ class Drafts:
         self._has_changed = self._has_grown = False
         """Since the drafter was last told."""
         self._known, self._odds = Evidence.empty(), pinned(new_odds())
-        self._recent = np.zeros(int(tuning.longest_match), np.int32)
+        self._indexes = Indexes(int(tuning.longest_match))
+        self._texts = Runs()
+        """For a drafter that is called in line."""
         self.shapes: Records = np.zeros(0, SHAPE)
         """A row for each slot."""
 
@@ -51,9 +55,11 @@ class Drafts:
         return self._evidence.beliefs["likely"]
 
     def use(self, drafter: Drafter | None) -> None:
-        for slot in np.flatnonzero(self._trees.trunks.size).tolist():
-            self.release(slot)
+        for slot in (slots := np.flatnonzero(self._trees.trunks.size).tolist()):
+            self._forget(slot)
         self._drafter = Guarded(drafter) if isinstance(drafter, Model) else drafter
+        for slot in slots:
+            self._make_room(slot)
         self._odds = pinned(new_odds())
         self._known.beliefs["untold"] = self._known.beliefs["missing"] < 1
         self._has_changed = self._has_grown = True
@@ -61,8 +67,19 @@ class Drafts:
     def admit(self, slot: int) -> None:
         self.shapes = grown(self.shapes, len(self._trees.trunks.size))
         self.shapes[slot], self._told = 0, grown(self._told, len(self.shapes))
+        trunks = self._trees.trunks
+        self._indexes.renew(slot, trunks.tokens[trunks.start[slot] :][: trunks.size[slot]])
+        self._make_room(slot)
 
     def release(self, slot: int) -> None:
+        self._forget(slot)
+        self._indexes.renew(slot, self._trees.trunks.tokens[:0])
+        self._texts.renew(slot, 0)
+
+    def _make_room(self, slot: int) -> None:
+        self._texts.renew(slot, int(self._trees.trunks.room[slot]) * isinstance(self._drafter, Guarded))
+
+    def _forget(self, slot: int) -> None:
         if self._drafter and (self._told[slot]["size"] or isinstance(self._drafter, Guarded)):
             self._drafter.forget(int(self._trees.trunks.handle[slot]))
         self._told[slot] = 0
@@ -126,7 +143,7 @@ class Drafts:
         while len(tips):
             lists = self._guesses(tips, GUESSES)
             shoots = extend(
-                trees.nodes, trees.trunks, self._evidence, odds, shapes, tips, lists, self._recent
+                trees.nodes, trees.trunks, self._evidence, odds, shapes, tips, lists, self._indexes.search
             )
             tips = self._add(*shoots)
 
@@ -166,7 +183,7 @@ class Drafts:
         nodes, trunks = self._trees.nodes, self._trees.trunks
         if isinstance(self._drafter, Remote):
             return self._drafter.lists(nodes.digest[tips])
-        batch = Batch(*questions(nodes, trunks, tips, guesses, self._drafter.context))
+        batch = questions(nodes, trunks, self._texts, tips, guesses, self._drafter.context)
         self._counters["drafter_positions"] += len(batch.asks)
         lists = self._drafter.score(batch) if len(batch.asks) else no_guesses(0)
         if len(batch.asks) == len(tips):

@@ -8,10 +8,10 @@ ahead of a stalled firm and rolling back are all this one rule.
 import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks, child_with
-from enbanc.coordinator.policy.copying import find_copy
+from enbanc.coordinator.policy.copying import Search, find_copy
 from enbanc.coordinator.policy.evidence import Evidence, belief_of, fold_guesses
 from enbanc.coordinator.policy.odds import Odds, weigh
-from enbanc.decoding.arrays import ASK, F32, I32, I64, Lists, Records
+from enbanc.decoding.arrays import F32, I64, Lists, Records
 from enbanc.drafter.messages import GUESSES
 from enbanc.forest.trees import NONE
 from enbanc.jit import inline_kernel, kernel
@@ -137,43 +137,13 @@ def extend(
     shapes: Records,
     tips: I64,
     lists: Lists,
-    recent: I32,
+    search: Search,
 ) -> Shoots:
     """Branch on the drafter's lists for `tips`, and on copies. A list is empty if there is no guess yet."""
     shoots, count = _room_for(len(tips) * GUESSES), 0
     for index, node in enumerate(tips):
-        find_copy(nodes, trunks, evidence.beliefs[node], node, recent)
+        find_copy(nodes, trunks, evidence.beliefs[node], node, search)
         if fold_guesses(evidence, node, lists, index) or evidence.beliefs[node]["stale"]:
             weigh(evidence, odds, node, True)
             count = _branch(nodes, evidence.beliefs[node], shapes[nodes.slot[node]], node, shoots, count)
     return _first(shoots, count)
-
-
-@kernel
-def questions(nodes: Nodes, trunks: Trunks, tips: I64, guesses: int, context: int) -> tuple[I32, Records]:
-    """A `Batch` that asks for the best few tokens after each node, under the session's noise.
-
-    Nodes that are longer than `context` are left out. The text is a copy.
-    """
-    tips, size, slot = tips[nodes.size[tips] <= context], 0, NONE
-    for node in tips:
-        size += nodes.size[node] - (trunks.size[slot] if nodes.slot[node] == slot else 0)
-        slot = nodes.slot[node]
-    tokens, asks, trunk, end, slot = np.empty(size, np.int32), np.zeros(len(tips), ASK), 0, 0, NONE
-    for index, tip in enumerate(tips):
-        if nodes.slot[tip] != slot:
-            slot, trunk = nodes.slot[tip], end
-            text, copy = trunks.tokens[trunks.start[slot] :][: trunks.size[slot]], tokens[trunk:]
-            for at in range(len(text)):
-                copy[at] = text[at]
-            end += len(text)
-        ask, node, depth = asks[index], tip, nodes.size[tip] - trunks.size[slot]
-        ask["handle"], ask["trunk"], ask["trunk_size"] = trunks.handle[slot], trunk, trunks.size[slot]
-        ask["branch"], ask["branch_size"], ask["k"] = end, depth, guesses
-        ask["top_p"], ask["key"], ask["heat"] = trunks.top_p[slot], trunks.key[slot], trunks.heat[slot]
-        ask["frequency"], ask["presence"] = trunks.frequency[slot], trunks.presence[slot]
-        ask["prompt"] = trunks.prompt[slot]
-        for at in range(end + depth - 1, end - 1, -1):
-            tokens[at], node = nodes.token[node], nodes.parent[node]
-        end += depth
-    return tokens, asks

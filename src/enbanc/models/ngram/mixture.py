@@ -37,6 +37,7 @@ TERMS = np.dtype(
     ]
 )
 _NO_CONTEXT = 0
+_FEW_ADDITIONS, _MANTISSA = 24, (1 << 23) - 1
 _AHEAD = 4
 """Slots are prefetched this many positions before they are read."""
 
@@ -153,6 +154,26 @@ def _add_row(out: Mixture, entries: Records, share: np.float32, all_named: bool)
 
 
 @inline_kernel
+def add_repeatedly(total: np.float32, each: np.float32, times: int) -> np.float32:
+    """The very bits that adding `each` so many `times` gives. Neither number is negative.
+
+    Between two powers of 2, every addition after the first adds the same number of ulps, even in a tie.
+    """
+    while times > _FEW_ADDITIONS:
+        first = total + each
+        second = first + each
+        total, times = second + each, times - 3
+        bits, top = int(np.float32(total).view(np.int32)), int(np.float32(first).view(np.int32)) | _MANTISSA
+        if bits <= top:
+            ulps = bits - int(np.float32(second).view(np.int32))
+            skipped = min(times, (top - bits) // max(ulps, 1))
+            total, times = np.int32(bits + skipped * ulps).view(np.float32), times - skipped
+    for _ in range(times):
+        total += each
+    return total
+
+
+@inline_kernel
 def _add_cache(probabilities: F32, times: I32, each: np.float32, exact: bool) -> None:
     """Add `each` to every probability that many `times`. Unless `exact`, only the sums' codes are right.
 
@@ -168,10 +189,7 @@ def _add_cache(probabilities: F32, times: I32, each: np.float32, exact: bool) ->
         lanes = lanes_between(times, first, 1, 1 << 31)
         while lanes:
             at, lanes = first + lowest_bit(lanes), lanes & lanes - 1
-            total = probabilities[at]
-            for _ in range(times[at]):
-                total += each
-            probabilities[at] = total
+            probabilities[at] = add_repeatedly(probabilities[at], each, times[at])
 
 
 @inline_kernel

@@ -22,6 +22,7 @@ from enbanc.decoding.select import (
 from enbanc.jit import inline_kernel, lean_kernel, prefetch
 from enbanc.models.base import Model, States, Stretches
 from enbanc.models.ngram.folder import Arrays, read_model
+from enbanc.models.ngram.heads import HeadCache, Heads, count_trunk
 from enbanc.models.ngram.luck import SHORT_ROW, Tiers, name_lucky, new_tiers
 from enbanc.models.ngram.mixture import (
     ROWS,
@@ -36,7 +37,7 @@ from enbanc.models.ngram.mixture import (
     weigh,
 )
 from enbanc.models.ngram.nucleus import Ranking, rank, sparse_nucleus
-from enbanc.models.ngram.prefix import Counts, add_counts, change_branch, clear_counts, new_counts
+from enbanc.models.ngram.prefix import Counts, change_branch, new_counts
 from enbanc.models.ngram.table import MAX_VOCABULARY
 from enbanc.pinning import pinned
 
@@ -100,7 +101,9 @@ def _write_list(
 
 
 @lean_kernel
-def _score(tables: _Tables, eos: int, batch: Batch, terms: Records, space: _Workspace, lists: Lists) -> None:
+def _score(
+    tables: _Tables, eos: int, batch: Batch, heads: Heads, terms: Records, space: _Workspace, lists: Lists
+) -> None:
     find_terms(tables.arrays, batch, tables.banned, eos, terms)
     counted, last_branch = (-1, -1), batch.tokens[:0]
     for index in range(len(terms)):
@@ -112,8 +115,8 @@ def _score(tables: _Tables, eos: int, batch: Batch, terms: Records, space: _Work
         branch = branch if len(trunk) else branch[1:]  # The first token is BOS, and is not cached.
         if counted != (ask["trunk"], ask["trunk_size"]):
             counted, last_branch = (ask["trunk"], ask["trunk_size"]), branch[:0]
-            clear_counts(space.counts)
-            add_counts(space.counts, trunk[1:], 1.0)
+            start, end, head = heads.places[index]
+            count_trunk(space.counts, trunk, heads.entries[start:end], head)
         change_branch(space.counts, last_branch, branch)
         last_branch = branch
         count_output(batch, index, space.scratch.times, 1)
@@ -123,10 +126,10 @@ def _score(tables: _Tables, eos: int, batch: Batch, terms: Records, space: _Work
 
 @lean_kernel
 def _whole_row(
-    arrays: Arrays, banned: I32, prefix: I32, terms: Records, mixture: Mixture, counts: Counts, row: F32
+    arrays: Arrays, banned: I32, prefix: I32, heads: Heads, terms: Records, space: _Workspace, row: F32
 ) -> None:
-    clear_counts(counts)
-    add_counts(counts, prefix[1:], 1.0)
+    mixture, counts, (start, end, head) = space.mixture, space.counts, heads.places[0]
+    count_trunk(counts, prefix, heads.entries[start:end], head)
     count = name_all(mixture, arrays, terms[0], counts)
     weigh(mixture, count, arrays, terms[0], counts, banned, MAX_VOCABULARY, True)
     spread(row, mixture, count, arrays.unigram, terms[0]["base"])
@@ -140,8 +143,6 @@ class _PerThread(threading.local):
 
 
 class NgramModel(Model):
-    """It keeps nothing of a prefix between calls, so there is no cache to go stale."""
-
     thread_safe = True
     state_bytes = 4
     """A token's whole state is the token."""
@@ -152,21 +153,18 @@ class NgramModel(Model):
         unigram, banned = self._arrays.unigram, np.array(card.vocabulary.banned, np.int32)
         self._tables = pinned(_Tables(self._arrays, new_tiers(unigram), rank(unigram), banned))
         self._thread = _PerThread(len(unigram))
+        self._heads = HeadCache()
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         batch, row = Batch(np.array(prefix, np.int32), np.zeros(1, ASK)), np.empty_like(self._arrays.unigram)
-        batch.asks["trunk_size"] = len(prefix)
+        batch.asks["handle"], batch.asks["trunk_size"] = handle, len(prefix)
         space = self._thread.space
-        _whole_row(
-            self._arrays,
-            self._tables.banned,
-            batch.tokens,
-            self._terms(batch),
-            space.mixture,
-            space.counts,
-            row,
-        )
+        heads = self._heads.of(batch, space.counts)
+        _whole_row(self._arrays, self._tables.banned, batch.tokens, heads, self._terms(batch), space, row)
         return row
+
+    def forget(self, handle: int) -> None:
+        self._heads.forget(handle)
 
     def save(self, handle: int, prefix: I32, start: int) -> States:
         return np.array(prefix[start:], np.int32)
@@ -184,7 +182,9 @@ class NgramModel(Model):
 
     def score(self, batch: Batch) -> Lists:
         lists, terms = new_lists(batch.asks, self.vocabulary.size), np.empty(len(batch.asks), TERMS)
-        _score(self._tables, self.vocabulary.eos, batch, terms, self._thread.space, lists)
+        space = self._thread.space
+        heads = self._heads.of(batch, space.counts)
+        _score(self._tables, self.vocabulary.eos, batch, heads, terms, space, lists)
         return lists
 
     def _terms(self, batch: Batch) -> Records:
