@@ -25,7 +25,8 @@ def test_a_broken_build_is_caught(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, build: str, faults: str, promise: str
 ) -> None:
     Saboteur(monkeypatch, tmp_path, f"coordinator_{build}")
-    assert promise in broken_promises(tmp_path, faults)
+    assert promise in (broken := broken_promises(tmp_path, faults))
+    assert not [line for line in broken.get(checker.RESUMED, []) if "links to servers" in line]
 
 
 def _overtake(folder: Path, monkeypatch: pytest.MonkeyPatch, *builds: str) -> dict[str, list[str]]:

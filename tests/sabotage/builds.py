@@ -1,5 +1,6 @@
 """Deliberately broken builds. The checks prove their worth by catching each one."""
 
+import inspect
 import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -42,8 +43,8 @@ def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
         else:
             self.ignored.add(link)
 
-    def owed_since(self: Engine, link: int) -> float | None:
-        return None if link in self.ignored else sound["owed_since"](self, link)
+    def unless_ignored(method: Callable[..., Any]) -> Callable[..., Any]:
+        return lambda self, link, *rest: None if link in self.ignored else method(self, link, *rest)
 
     def step(self: Engine, now: float) -> Any:
         result = sound["step"](self, now)
@@ -52,12 +53,12 @@ def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
             result.decided[index] = run._replace(servers=b"".join(row + self.padding for row in rows))
         return result
 
-    for name, method in {
-        "__init__": create,
-        "attach": attach,
-        "owed_since": owed_since,
-        "step": step,
-    }.items():
+    about_a_link = {
+        name: unless_ignored(method)
+        for name, method in sound.items()
+        if inspect.isfunction(method) and inspect.getfullargspec(method).args[1:2] == ["link"]
+    }
+    for name, method in (about_a_link | {"__init__": create, "attach": attach, "step": step}).items():
         patch(Engine, name, method)
 
 
