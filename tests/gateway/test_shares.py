@@ -15,6 +15,7 @@ from enbanc.gateway.limits.metering import MeteredThreads, metered
 from enbanc.gateway.limits.shares import LIGHT_TURNS, TURNS, OverShare, Shares, Visit
 from enbanc.gateway.starting.proposals import Drafts
 from enbanc.gateway.starting.tokenizing import Tokenizing
+from enbanc.store import lanes
 from tests.gateway.rig import DEADLINE_S, Client, Rig, joined, until
 
 MB = 1 << 20
@@ -25,6 +26,7 @@ class Jam:
     """Holds every statement of the store's history lane until it is cleared."""
 
     begun: int = 0
+    """Requests' statements. The gateway's own chores use the lane too, at times of their own."""
     cleared: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -34,7 +36,7 @@ async def jam(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Jam]:
     read = own.read
 
     async def slowly(sql: str, *arguments: Any, **options: Any) -> Any:
-        held.begun += "w.block" not in sql  # the indexing chore's
+        held.begun += lanes.payer.get() is not None
         await held.cleared.wait()
         return await read(sql, *arguments, **options)
 
@@ -70,9 +72,10 @@ async def test_nothing_queues_behind_history_and_abandoned_searches_never_run(
     for task in searches:
         task.cancel()
     await until(lambda: not visits[0]._shares.requests)
+    running = jam.begun
     jam.cleared.set()
     await rig.user.get("/v1/matters")
-    assert jam.begun <= 3
+    assert jam.begun == running + 1 <= 3
 
 
 async def test_past_the_bound_her_requests_are_refused_at_once_and_the_rest_are_served(
