@@ -1,5 +1,6 @@
 """Fixtures that every package's tests may use."""
 
+import gc
 from collections.abc import Callable, Iterator
 
 import hypothesis
@@ -19,13 +20,24 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
         order.deal(items)
 
 
+def pytest_collection_finish() -> None:
+    """A full collection that visits every library and test would stall whichever test was running."""
+    gc.freeze()
+
+
 @pytest.fixture
 def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
-    """Starts clusters of the test's own: `start_cluster(conditions, *flags_of_up)`."""
+    """Starts clusters of the test's own: `start_cluster(conditions, *flags_of_up)`.
+
+    On a slow machine, sessions beyond four wait in the queue. Pass `queue=False` if all must run together.
+    """
     clusters: list[Cluster] = []
 
-    def start(conditions: Conditions | None = None, *options: str) -> Cluster:
-        clusters.append(Cluster(tmp_path_factory.mktemp("cluster"), conditions or plain(3), options))
+    def start(conditions: Conditions | None = None, *options: str, queue: bool = True) -> Cluster:
+        directory = tmp_path_factory.mktemp("cluster")
+        if not queue:
+            (directory / "gateway.toml").write_text("speed_floor = 0\n")
+        clusters.append(Cluster(directory, conditions or plain(3), options))
         return clusters[-1].start()
 
     yield start
