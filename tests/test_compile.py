@@ -23,6 +23,7 @@ from enbanc.worker import scorer
 engine.warm(), scorer.warm()
 for folder in sys.argv[1:]:
     probe.probe(model := firms.load_model(pathlib.Path(folder)))
+    probe.score_one_token(model)
     prefix = np.arange(3, 200, dtype=np.int32)
     model.restore(1, prefix, [model.save(0, prefix, 0)])
 """

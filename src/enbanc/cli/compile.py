@@ -18,6 +18,6 @@ def main(
     ] = None,
 ) -> None:
     """Compile the kernels now, so that a node's first start after an upgrade need not."""
-    with warming() as add_model:
+    with warming(again=True) as add_model:
         for folder in folders or ():
             add_model(folder)

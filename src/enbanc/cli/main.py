@@ -1,5 +1,6 @@
 """The `enbanc` command. Each module beside this one that defines `app` is a subcommand."""
 
+import gc
 import importlib
 import io
 import os
@@ -64,4 +65,8 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):  # A narrow locale should cost characters, not the output.
         sys.stdout.reconfigure(errors="replace")
-    build(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="enbanc")
+    gc.disable()  # What imports make lives for ever, so no collection need visit it, not even the last.
+    command = build(sys.argv[1] if len(sys.argv) > 1 else None)
+    gc.freeze()
+    gc.enable()
+    command(prog_name="enbanc")

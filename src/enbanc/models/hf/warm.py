@@ -11,7 +11,7 @@ import tokenizers
 import transformers
 
 from enbanc.models.hf.model import TransformersModel
-from enbanc.models.probe import probe
+from enbanc.models.probe import probe, score_one_token
 
 
 def warm() -> None:
@@ -25,5 +25,6 @@ def warm() -> None:
         tokenizer.save(f"{folder}/tokenizer.json")
         model = TransformersModel(Path(folder))
     probe(model)
+    score_one_token(model)
     prefix = np.arange(1, 9, dtype=np.int32)
     model.restore(1, prefix, [model.save(0, prefix, 0)])
