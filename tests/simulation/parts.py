@@ -11,6 +11,7 @@ from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.decoding.arrays import F32, I32
+from enbanc.domain.session import Transcript
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 from enbanc.store import Append, Receipt, Store, Unavailable
@@ -18,6 +19,7 @@ from enbanc.store.database import Batch, Definition, Row, Statement, Value
 from enbanc.store.schema import migrate
 from enbanc.store.sqlite.database import _statements, definition, transact
 from enbanc.store.sqlite.executor import perform
+from enbanc.store.tables.ledger import Lease
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
 from tests.oracle.toys import Toy
@@ -62,6 +64,20 @@ class Memory:
             return results
 
         return await transact(ask, statements)
+
+
+class Reads:
+    """Most moves write nothing, so an answer is kept until a row changes."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._ask = functools.lru_cache(16)(lambda _changes, read, *arguments: at_once(read(*arguments)))
+
+    def leases(self) -> list[Lease]:
+        return self._ask(self._store.database.connection.total_changes, self._store.ledger.leases)
+
+    def transcript(self, session: str) -> Transcript:
+        return self._ask(self._store.database.connection.total_changes, self._store.sessions.read, session)
 
 
 Loss = Literal["request", "reply"] | None

@@ -70,7 +70,7 @@ def crash_everything(world: World) -> None:
 def usurp(world: World) -> None:
     """A coordinator takes over sessions whose owner is alive and well, and does not know."""
     usurper = world.random.choice(world.coordinators)
-    leases = [lease for lease in at_once(world.store.ledger.leases()) if world.random.random() < 0.7]
+    leases = [lease for lease in world.reads.leases() if world.random.random() < 0.7]
     at_once(world.store.ledger.transfer(usurper.name, leases))
 
 
@@ -81,7 +81,7 @@ def overtake(world: World) -> None:
     write = world.random.choice(unsent)
     append, write.loss = world.random.choice(write.appends), "request"
     rivals = [each for each in world.coordinators if each is not write.coordinator] or world.coordinators
-    leases = [lease for lease in at_once(world.store.ledger.leases()) if lease.session == append.session]
+    leases = [lease for lease in world.reads.leases() if lease.session == append.session]
     at_once(world.store.ledger.transfer(world.random.choice(rivals).name, leases))
     for _ in range(_OVERTAKING_MOVES):
         if at_once(world.store.sessions.get(append.session)).count > append.start:
@@ -92,7 +92,7 @@ def overtake(world: World) -> None:
 
 
 def cancel(world: World) -> None:
-    if leases := at_once(world.store.ledger.leases()):
+    if leases := world.reads.leases():
         session = at_once(world.store.sessions.cancel(world.random.choice(leases).session))
         world.cancelled[session.id] = session.count
 
@@ -179,7 +179,7 @@ def calm(world: World) -> Counter[str]:
 
 
 def _over(world: World) -> bool:
-    return not (world.unsubmitted or at_once(world.store.ledger.leases()))
+    return not (world.unsubmitted or world.reads.leases())
 
 
 def _concerns(move: Move, part: object) -> bool:

@@ -23,6 +23,7 @@ from tests.simulation.parts import Coordinator
 from tests.simulation.world import World
 
 ROUNDS = int(os.environ.get("FUZZ_ROUNDS", "100"))
+BOUNDS_CHECKED = {"NUMBA_BOUNDSCHECK": "1", "ENBANC_CACHE": str(cache_home() / "bounds-checked")}
 EXTREMES = (
     b"\x00",
     b"\x01",
@@ -154,8 +155,7 @@ async def test_a_damaged_message_is_read_as_a_message_or_ends_the_connection(mes
 @pytest.mark.heavy
 def test_no_kernel_reads_or_writes_out_of_bounds() -> None:
     """Compiled code does not check its indexes, so the payloads are damaged again with the checks on."""
-    checked = {"NUMBA_BOUNDSCHECK": "1", "ENBANC_CACHE": str(cache_home() / "bounds-checked")}
     command = [sys.executable, "-m", "pytest", "-q", "--tb=short", __file__, "-k", "payloads or numbers"]
-    environment = os.environ | checked | {"FUZZ_ROUNDS": os.environ.get("FUZZ_ROUNDS", "400")}
+    environment = os.environ | BOUNDS_CHECKED | {"FUZZ_ROUNDS": os.environ.get("FUZZ_ROUNDS", "400")}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stdout[-4000:]

@@ -24,6 +24,7 @@ from tests.simulation.parts import (
     Coordinator,
     Distant,
     Letters,
+    Reads,
     Server,
     Write,
     at_once,
@@ -64,6 +65,7 @@ class World:
         self.roster = toys.roster_of(self.models, [choose.choice([1, 1, 5, 0.001]) for _ in self.models])
         self.tokenizer = Letters(self.models[0])
         self.store = empty_store()
+        self.reads = Reads(self.store)
         self._distant = Distant(self.store.database, self._check_write)
         self._ledger = Store(self._distant).ledger
         self._epochs: dict[str, int] = {}
@@ -131,18 +133,14 @@ class World:
         )
 
     def sweep(self, coordinator: Coordinator) -> None:
-        mine = [
-            each.session for each in at_once(self.store.ledger.leases()) if each.owner == coordinator.name
-        ]
+        mine = [each.session for each in self.reads.leases() if each.owner == coordinator.name]
         if self.limits.random() < 0.3:
             for connection in self.connections:
                 if connection.coordinator is coordinator:
                     coordinator.engine.limit(connection.id, self.limits.choice(self.rooms))
         coordinator.sessions.surrender([each for each in coordinator.sessions.held if each not in mine])
         for session in mine:
-            coordinator.sessions.adopt(
-                at_once(self.store.sessions.read(session)), coordinator.panel, self.now
-            )
+            coordinator.sessions.adopt(self.reads.transcript(session), coordinator.panel, self.now)
 
     def step(self, coordinator: Coordinator) -> None:
         self.now += self.random.choice([0.001, 0.01, 0.1])
@@ -174,7 +172,7 @@ class World:
             if write.coordinator in self.coordinators:
                 self._acknowledge(write.coordinator, write.receipt)
             return
-        self._epochs = {lease.session: lease.epoch for lease in at_once(self.store.ledger.leases())}
+        self._epochs = {lease.session: lease.epoch for lease in self.reads.leases()}
         if write.call is None:
             write.call, self._distant.loss = self._ledger.append(write.appends), write.loss
         try:
