@@ -94,3 +94,13 @@ async def test_a_slow_finish_says_so_and_can_be_given_up(page: Page, careless: C
     assert "enb-" not in await page.evaluate("JSON.stringify([sessionStorage, localStorage])")
     stays.arrive()
     assert await outcome(page) == "sign-in"
+
+
+async def test_the_page_says_that_it_signs_her_in_until_it_has(page: Page, careless: Careless) -> None:
+    await page.goto(careless.site)
+    held = await hold(page, "GET", "**/v1/me")
+    await button(page, "Continue with your firm").click()
+    await until(held.reached.is_set)
+    assert "Signing you in" in await page.locator("body").inner_text()
+    held.arrive()
+    await expect(page.locator("#composer")).to_be_visible()

@@ -123,14 +123,14 @@ export class Masking {
   }
 
   refresh() {
-    const [request, body] = [this.#request(), this.#body];
+    const body = this.#body;
     const asked = JSON.stringify(body);
     if (asked === this.#asked) return;
     this.#cancel();
     this.#asked = asked;
     byId("masking").hidden = !body.mask;
     if (!body.mask) this.enlarge(false);
-    if (!body.mask || !request) return this.clear();
+    if (!body.mask || !(body.prompt ?? body.messages)) return this.clear();
     byId("masking").ariaBusy = true;
     if (!this.#shown && byId("finding").hidden) say(byId("finding"), `${FINDING}…`, "busy");
     this.#typing = setTimeout(() => this.#fetch(body, this.#preview.signal), TYPING_MS);

@@ -20,10 +20,10 @@ function layOut(layout, slots) {
 /** The text of a request in one of the form's modes. `earlier` is the session that is being edited. */
 export function join(mode, precedent, words, earlier) {
   if (mode in LAYOUTS) return { messages: layOut(LAYOUTS[mode], { precedent: precedent.trim(), words: words.trim() }) };
-  const lead = precedent.trim() && precedent.trimEnd() + GAP;
+  const lead = precedent.trim() && precedent.trimEnd().toWellFormed() + GAP;
   if (earlier?.messages.length) return { messages: [...instructions(earlier), assistant(words)] };
   // The gateway counts `clause_start` in code points, which a string's length is not.
-  return { prompt: (lead + words).toWellFormed(), clause_start: lead.length - (lead.match(/[^\0-\uffff]/gu)?.length ?? 0) };
+  return { prompt: lead + words.toWellFormed(), clause_start: lead.length - (lead.match(/[\ud800-\udbff]/g)?.length ?? 0) };
 }
 
 /** The `precedent`, which `join` puts back as it was, any `instruction`, and the clause's `opening`. */

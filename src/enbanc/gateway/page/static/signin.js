@@ -26,6 +26,8 @@ export async function signIn({ admin }) {
   const stored = () => sessionStorage.getItem(slot) ?? localStorage.getItem(slot);
   const form = byId("sign-in");
   const problem = byId("sign-in-problem");
+  /** Whether her firm's provider has just sent her back. */
+  const returning = !admin && isReturn();
   let api = null;
 
   async function check(key) {
@@ -69,7 +71,8 @@ export async function signIn({ admin }) {
 
   /** What `work` gives, if it is not refused. There is no form meanwhile, since its answer would be taken for this one. */
   async function waitFor(work, message) {
-    byId("resuming-who").textContent = message;
+    byId("resuming-who").textContent = returning ? "Signing you in…" : message;
+    byId("resuming").hidden = !returning;
     const slow = setTimeout(() => (byId("resuming").hidden = false), SLOW_MS);
     const result = await work.catch(refuse);
     clearTimeout(slow);
@@ -140,7 +143,7 @@ export async function signIn({ admin }) {
     if (!keyRefused || admin || !holdsWork() || confirm(ERASES_HERS)) signOut();
   };
   byId("stop-resuming").onclick = signOut;
-  const arrival = !admin && isReturn() && (await waitFor(finishSso(), "Signing you in…"));
+  const arrival = returning && (await waitFor(finishSso()));
   if (arrival && !signedOut() && mayEnter(arrival)) {
     store(arrival.key, arrival, arrival.remember);
     takeOver(arrival);
