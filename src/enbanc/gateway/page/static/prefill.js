@@ -54,7 +54,8 @@ export class Prefill {
       watching.signal.throwIfAborted();
       await watch(this.#api, state, watching.signal, () => watching.signal.aborted || this.#show(state));
     } catch (error) {
-      if (!watching.signal.aborted) this.#forget(error.unsure ? UNANSWERED : explain(error, true));
+      const message = error.status === 404 ? ENDINGS.unread : [error.unsure ? UNANSWERED : explain(error, true)];
+      if (!watching.signal.aborted) this.#forget(...message);
       return error;
     }
   }

@@ -106,7 +106,8 @@ function notice(session, noun) {
   if (place) {
     const estimate = wait_s >= 10 ? `in ${roughly(wait_s)}` : "shortly";
     const when = `and should start ${estimate}. It keeps its place if you close this page.`;
-    return [`The service is busy. This ${noun} is number ${number(place)} in the queue, ${when}`, "wait"];
+    const why = wait_s === null ? "Other texts are ahead at the firms." : "The service is busy.";
+    return [`${why} This ${noun} is number ${number(place)} in the queue, ${when}`, "wait"];
   }
   if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
   const [message, tone] = ENDINGS[finish_reason] ?? [];

@@ -13,7 +13,7 @@ const LABELS = {
 };
 
 /** Whether the firms are at its prompt. A short one has no `reading`, and only heads the queue. */
-export const isBeingRead = ({ reading, place, wait_s }) => Boolean(reading) || (place === 1 && wait_s === null);
+export const isBeingRead = ({ reading, place, wait_s, count }) => Boolean(reading) || (place === 1 && wait_s === null && !count);
 
 /** Show the session's state in `badge`, and return the badge. */
 export function markState(badge, session) {
