@@ -43,6 +43,7 @@ TOGETHER = {
     "engine/test_scheduling.py": 80,
     "gateway/test_deployed.py": 140,
     "lab/test_study.py": 35,
+    "test_monitoring.py": 100,
     "lab/test_up.py": 280,
     "models/test_transformers_reuse.py": 90,
     "promises/test_crashes.py": 210,

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from enbanc.config import CoordinatorConfig, GatewayConfig, load
-from enbanc.lab.cluster import Cluster, fetch
 from enbanc.replica.config import StoreConfig
 
 ROOT = Path(__file__).parents[1]
@@ -18,12 +17,6 @@ RULES = (ROOT / "deploy/prometheus/alerts.yml").read_text(encoding="utf-8")
 @pytest.mark.skipif(shutil.which("promtool") is None, reason="promtool is not on PATH")
 def test_the_alerts_fire_when_they_should() -> None:
     subprocess.run(["promtool", "test", "rules", ROOT / "deploy/prometheus/alerts.test.yml"], check=True)
-
-
-@pytest.mark.heavy
-def test_every_metric_that_an_alert_reads_is_exported(shared_cluster: Cluster) -> None:
-    exported = fetch(f"{shared_cluster.url}/metrics", shared_cluster.manifest.admin_key).decode()
-    assert set(re.findall(r"enbanc_\w+", RULES)) <= set(re.findall(r"^enbanc_\w+", exported, re.MULTILINE))
 
 
 def test_every_alert_has_a_section_in_the_runbook() -> None:

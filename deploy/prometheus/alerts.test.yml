@@ -96,3 +96,55 @@ tests:
         exp_alerts:
           - exp_labels: {name: east, severity: ticket}
             exp_annotations: {summary: "The certificate of east expires within 14 days."}
+
+  - name: a store node is lost once no gateway hears it, and is then one alert
+    interval: 1m
+    input_series:
+      - {series: 'enbanc_store_node_up{node="store-1", instance="a"}', values: 0x40 1x19}
+      - {series: 'enbanc_store_node_up{node="store-1", instance="b"}', values: 1x19 0x20 1x19}
+      - {series: 'enbanc_store_problems{instance="a"}', values: 1x60}
+      - {series: 'enbanc_store_problems{instance="b"}', values: 0x19 1x40}
+    alert_rule_test:
+      - eval_time: 23m
+        alertname: StoreNodeLost
+        exp_alerts:
+          - exp_labels: {node: store-1, severity: page}
+            exp_annotations: {summary: "store-1 is out of service, so the store has less to spare."}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 19m}
+      - {expr: count(ALERTS), eval_time: 39m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="StoreAiling", alertstate="firing"})', eval_time: 55m, exp_samples: [{value: 1}]}
+
+  - name: the service level is judged over all gateways, without bulk work
+    interval: 1m
+    input_series:
+      - {series: 'enbanc_time_to_first_token_seconds_bucket{tier="ordinary", le="10.0", instance="a"}', values: 0+50x60}
+      - {series: 'enbanc_time_to_first_token_seconds_count{tier="ordinary", instance="a"}', values: 0+50x60}
+      - {series: 'enbanc_time_to_first_token_seconds_bucket{tier="ordinary", le="10.0", instance="b"}', values: 0+46x29 1380+40x30}
+      - {series: 'enbanc_time_to_first_token_seconds_count{tier="ordinary", instance="b"}', values: 0+50x60}
+      - {series: 'enbanc_time_to_first_token_seconds_count{tier="bulk"}', values: 0+900x60}
+      - {series: 'enbanc_session_tokens_per_second_bucket{tier="ordinary", le="10.0"}', values: 0+4x29 120+25x30}
+      - {series: 'enbanc_session_tokens_per_second_count{tier="ordinary"}', values: 0+100x60}
+    alert_rule_test:
+      - eval_time: 50m
+        alertname: FirstTokensLate
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "10% of drafts take over 10 s to begin."}
+      - eval_time: 50m
+        alertname: SessionsSlow
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "25% of drafts get 10 tokens/s or less."}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 29m}
+
+  - name: a few slow drafts at night miss no service level
+    interval: 1m
+    input_series:
+      - {series: 'enbanc_time_to_first_token_seconds_bucket{tier="ordinary", le="10.0"}', values: 0x30}
+      - {series: 'enbanc_time_to_first_token_seconds_count{tier="ordinary"}', values: 0+1x30}
+      - {series: 'enbanc_session_tokens_per_second_bucket{tier="ordinary", le="10.0"}', values: 0+1x30}
+      - {series: 'enbanc_session_tokens_per_second_count{tier="ordinary"}', values: 0+1x30}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 29m}

@@ -58,6 +58,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A gateway or a coordinator is down."}
 
+      - alert: StoreNodeLost
+        expr: max by (node) (enbanc_store_node_up) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} is out of service, so the store has less to spare."}
+
+      - alert: StoreAiling
+        expr: min(enbanc_store_problems) > 0 unless min(max by (node) (enbanc_store_node_up)) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "All store nodes serve, but the status names a problem with one."}
+
       - alert: ServerLost
         expr: >-
           max by (firm, server) (max_over_time(enbanc_server_up[1d])) == 1
@@ -74,6 +86,23 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.firm }} takes {{ $value | humanizeDuration }} to answer."}
+
+      # The service level. To set another, choose other bounds of the histograms for `le`.
+      - alert: FirstTokensLate
+        expr: >-
+          1 - sum(increase(enbanc_time_to_first_token_seconds_bucket{tier="ordinary", le="10.0"}[10m]))
+          / (sum(increase(enbanc_time_to_first_token_seconds_count{tier="ordinary"}[10m])) >= 20) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of drafts take over 10 s to begin."}
+
+      - alert: SessionsSlow
+        expr: >-
+          sum(increase(enbanc_session_tokens_per_second_bucket{tier="ordinary", le="10.0"}[10m]))
+          / (sum(increase(enbanc_session_tokens_per_second_count{tier="ordinary"}[10m])) >= 20) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of drafts get 10 tokens/s or less."}
 
       - alert: QueueLong
         expr: max(enbanc_queue_wait_seconds) > 60

@@ -47,7 +47,7 @@ def status(*servers: ServerStatus, name: str = "c0", silent: str = "", **counter
 
 
 def after(*moments: list[Status]) -> Report:
-    readings = Readings(10)
+    readings = Readings(10, 5)
     for statuses in moments:
         gauges = Gauges.of(statuses, Gate(GatewayConfig(store="none"), Tuning()))
         readings.take(statuses, gauges, NOW, 5)

@@ -25,6 +25,7 @@ from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
 from enbanc.gateway.starting.intake import Asker, Intake
 from enbanc.gateway.starting.takeover import Takeover
+from enbanc.gateway.status.store import StoreWatch
 from enbanc.store import Store, User
 from enbanc.store.tables.accounts import key_id
 
@@ -68,7 +69,8 @@ class Gateway:
         )
         self.takeover = Takeover(store, self.sessions)
         self.history = History(store, self.sessions)
-        self.metrics = Metrics(self.hub, self.coordinators.feeds, self.admission, self.shares)
+        self.store_watch = StoreWatch(config.store)
+        self.metrics = Metrics(self.hub, self.coordinators, self.admission, self.shares, self.store_watch)
         self.intake = Intake(
             config, store, self.catalog, self.coordinators, self.admission, self.sessions, self.metrics
         )

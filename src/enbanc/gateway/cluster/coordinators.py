@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -13,11 +14,13 @@ from enbanc.domain.settings import Reconstruction, Settings
 from enbanc.gateway.cluster.affinities import Affinities
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.isolation import BEAT_S, Isolation
+from enbanc.gateway.cluster.latencies import Latencies
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.reading.bunching import Bunching
 from enbanc.gateway.reading.hub import Hub
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.wire.feed import SavedTokens
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.spans import Affinity
@@ -31,7 +34,8 @@ class Coordinators:
     def __init__(self, store: Store, catalog: Catalog, hub: Hub, config: GatewayConfig) -> None:
         credentials = Credentials(config.identity, Role.GATEWAY) if config.identity else None
         self.bunching = Bunching(hub.on_commits)
-        self.feeds = Feeds(self.bunching.on_commits, self._on_status, hub.check_all, credentials)
+        self.latencies = Latencies()
+        self.feeds = Feeds(self._on_commits, self._on_status, hub.check_all, credentials)
         self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
         self.affinities = Affinities(store, catalog)
         self._store = store
@@ -114,6 +118,10 @@ class Coordinators:
                 while not condition():
                     self._changed.clear()
                     await self._changed.wait()
+
+    def _on_commits(self, commits: list[SavedTokens]) -> None:
+        self.latencies.hear(commits, time.monotonic())
+        self.bunching.on_commits(commits)
 
     def _on_status(self) -> None:
         self._changed.set()

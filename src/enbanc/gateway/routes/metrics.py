@@ -6,12 +6,13 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, Pro
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.limits.shares import Shares
 from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.hub import Hub
 from enbanc.gateway.status.gauges import Gauges
+from enbanc.gateway.status.store import StoreWatch
 from enbanc.wire.feed import Status
-from enbanc.wire.feeds import Feeds
 
 _SESSION_GAUGES = {
     "paused": ("sessions_paused", "Sessions that wait for a firm."),
@@ -43,13 +44,17 @@ _CACHE_GAUGES = {
 
 
 class Metrics(Collector):
-    def __init__(self, hub: Hub, feeds: Feeds, admission: Admission, shares: Shares) -> None:
+    def __init__(
+        self, hub: Hub, coordinators: Coordinators, admission: Admission, shares: Shares, store: StoreWatch
+    ) -> None:
         self.expiries: dict[str, Callable[[], float]] = {}
         """When each of this gateway's own certificates expires."""
         self._admission = admission
         self._shares = shares
         self._hub = hub
-        self._feeds = feeds
+        self._feeds = coordinators.feeds
+        self._latencies = coordinators.latencies
+        self._store = store
         self.registry = CollectorRegistry()
         self.requests = Counter(
             "enbanc_http_requests", "Requests answered.", ["route", "status"], registry=self.registry
@@ -84,7 +89,10 @@ class Metrics(Collector):
         yield from _firms(statuses)
         yield from _servers(statuses)
         yield from _caches(statuses)
-        yield _certificates(statuses, {name: expiry() for name, expiry in self.expiries.items()})
+        yield from self._latencies.collect()
+        yield from _store(self._store)
+        expiries = {name: node.expires_at for name, node in self._store.nodes().items() if node}
+        yield _certificates(statuses, expiries | {name: expiry() for name, expiry in self.expiries.items()})
 
 
 def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
@@ -110,6 +118,25 @@ def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
         for status in statuses:
             counter.add_metric([status.coordinator], status.counters.get(name, 0))
         yield counter
+
+
+def _store(watch: StoreWatch) -> Iterator[Metric]:
+    def gauge(name: str, meaning: str) -> GaugeMetricFamily:
+        return GaugeMetricFamily(f"enbanc_store_{name}", meaning, labels=["node"])
+
+    up = gauge("node_up", "Whether the node answers as a primary or a standby.")
+    primary = gauge("node_primary", "Whether it answers as the primary.")
+    flush = gauge("flush_seconds", "How long its disk has lately taken to flush.")
+    behind = gauge("offsite_behind_seconds", "How far the off-site archive that it ships is behind.")
+    for name, node in watch.nodes().items():
+        up.add_metric([name], bool(node and node.role in ("primary", "standby")))
+        primary.add_metric([name], bool(node and node.role == "primary"))
+        if node:
+            flush.add_metric([name], node.flush_s)
+        if node and node.offsite and node.offsite.shipping:
+            behind.add_metric([name], node.offsite.behind_s)
+    yield from (up, primary, flush, behind)
+    yield GaugeMetricFamily("enbanc_store_problems", "Those that the status names.", len(watch.problems()))
 
 
 def _firms(statuses: list[Status]) -> Iterator[Metric]:

@@ -9,7 +9,7 @@ import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
-from enbanc.domain.session import NewSession, Session
+from enbanc.domain.session import PREFILL, NewSession, Session
 from enbanc.domain.turn import today
 from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.cluster.catalog import Catalog, Entry
@@ -63,6 +63,7 @@ class Asker:
     """How many sessions with that key had been deleted when it came."""
     line: BatchLine | None = None
     """The line of a batch that it stands for. That names its sessions, and is tried until all are saved."""
+    arrived_at: float = field(default_factory=time.monotonic)
 
 
 @dataclass
@@ -209,6 +210,8 @@ class Intake:
         arrival = Open(session_id, new.roster, new.user, asker.user.firm, *ticket, owner=owner)
         async with self._admission.admit(arrival) as admitted, self._turn(new, change):
             self._coordinators.affinities.note_saved(new)
+            if not session_id.startswith(PREFILL):
+                self._coordinators.latencies.follow(session_id, asker.arrived_at, admitted.ticket)
             while True:
                 new, change = await draft.finish()
                 conditions = Conditions(True, asker.key_id, asker.deletions, change, guard)

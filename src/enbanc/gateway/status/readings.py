@@ -15,7 +15,7 @@ _SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"
 
 @dataclass
 class Interval:
-    """What was counted in the `seconds` up to `at`, and the sessions open at its end."""
+    """What was counted in the `seconds` up to `at`, and the highest reading of each gauge."""
 
     at: float
     seconds: float
@@ -46,9 +46,10 @@ class Interval:
 
 
 class Readings:
-    """The latest `keep` intervals."""
+    """The latest `keep` intervals. The last grows with each reading until it is `span_s` long."""
 
-    def __init__(self, keep: int) -> None:
+    def __init__(self, keep: int, span_s: float) -> None:
+        self._span_s = span_s
         self.intervals: deque[Interval] = deque(maxlen=keep)
         self._totals: dict[tuple[object, ...], Mapping[str, int]] = {}
 
@@ -72,14 +73,19 @@ class Readings:
                 count(interval.firms[server.firm], totals, *link)
                 count(interval.delays[server.firm, server.server], asdict(server.delays), *link, "delays")
         if before or self.intervals:
-            self.intervals.append(interval)
+            self._keep(interval)
+
+    def _keep(self, interval: Interval) -> None:
+        if self.intervals and round(self.intervals[-1].seconds) < self._span_s:
+            interval = merge([self.intervals.pop(), interval])
+        self.intervals.append(interval)
 
 
 def merge(intervals: Iterable[Interval]) -> Interval:
     """Consecutive intervals as one."""
     whole = Interval(0, 0)
     for interval in intervals:
-        whole.at, whole.gauges = interval.at, interval.gauges
+        whole.at, whole.gauges = interval.at, Gauges._make(map(max, whole.gauges, interval.gauges))
         whole.seconds += interval.seconds
         whole.counts.update(interval.counts)
         for firm, counts in interval.firms.items():

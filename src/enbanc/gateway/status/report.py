@@ -14,7 +14,7 @@ from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
 from enbanc.wire.frames import VERSION
 
-_RECENT = 12
+_RECENT = 3
 """How many intervals the headline figures cover."""
 
 

@@ -18,7 +18,6 @@ from enbanc.gateway.status import certificates, servers
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import other_versions, report
-from enbanc.gateway.status.store import StoreWatch
 from enbanc.store import Damaged, StoreError, Unavailable
 from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
@@ -26,10 +25,10 @@ from enbanc.wire.feed import Status
 routes = web.RouteTableDef()
 
 _READINGS = web.AppKey("readings", Readings)
-_STORE_WATCH = web.AppKey("store watch", StoreWatch)
 _STORE_WAIT_S = 1.5
 _EVERY_S = 5.0
-_KEEP = 180
+_KEEP, _SPAN_S = 181, 20.0
+"""An hour."""
 _NOTE_SERVERS_S = 1.0
 """Less than it takes a coordinator to drop a frozen server."""
 
@@ -37,7 +36,7 @@ _NOTE_SERVERS_S = 1.0
 @routes.get("/v1/admin/status")
 async def status(request: web.Request) -> web.Response:
     """If the store cannot check the key in time, the refusal says what is wrong with it."""
-    gateway, watch = request.app[GATEWAY], request.app[_STORE_WATCH]
+    gateway, watch = request.app[GATEWAY], request.app[GATEWAY].store_watch
     try:
         async with asyncio.timeout(_STORE_WAIT_S):
             await require_admin(request)
@@ -97,8 +96,8 @@ async def _noted(
 
 async def recording(app: web.Application) -> AsyncIterator[None]:
     """Take readings for as long as the gateway runs, so that the charts open with a past."""
-    readings = app[_READINGS] = Readings(_KEEP)
-    watch = app[_STORE_WATCH] = StoreWatch(app[GATEWAY].config.store)
+    readings = app[_READINGS] = Readings(_KEEP, _SPAN_S)
+    watch = app[GATEWAY].store_watch
 
     async def record() -> NoReturn:
         while True:

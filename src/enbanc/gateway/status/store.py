@@ -5,9 +5,10 @@ from typing import NoReturn
 
 import structlog
 
+from enbanc.replica.config import member_name
 from enbanc.replica.election.members import Members
 from enbanc.replica.health.fitness import problems
-from enbanc.replica.health.status import Peers, https, newest_members
+from enbanc.replica.health.status import Peers, Status, https, newest_members
 from enbanc.store.address import is_replicated
 from enbanc.store.postgres import moves
 from enbanc.store.postgres.servers import parse_address
@@ -24,6 +25,11 @@ class StoreWatch:
     def problems(self) -> list[str]:
         """Sentences that name nodes by index and never by address, since a caller's key may be unchecked."""
         return problems(self._nodes.current()) if self._nodes else []
+
+    def nodes(self) -> dict[str, Status | None]:
+        """Every member by name, with None if it does not answer."""
+        heard, members = (self._nodes.current(), self._nodes.members.nodes) if self._nodes else ({}, {})
+        return {member_name(index): heard.get(index) for index in members}
 
     def grants(self) -> set[tuple[str, int]]:
         heard = self._nodes.current().values() if self._nodes else ()

@@ -33,7 +33,7 @@ class Watch:
         async with asyncio.TaskGroup() as group:
             group.create_task(answer_locally(contact, self._with_stopping))
             if where := config.metrics:
-                from enbanc.worker.status.metrics import serve_metrics  # A web server takes 10 MB to load.
+                from enbanc.worker.status.metrics import serve_metrics  # Only this needs a web server.
 
                 group.create_task(persist(lambda: serve_metrics(where, self._snapshot)))
             while True:

@@ -9,8 +9,8 @@ function shape(tag, attributes, ...children) {
 
 export const highest = (values) => values.reduce((top, value) => Math.max(top, value ?? 0), 0);
 
-/** Evenly spaced `values`, with `top` at the upper edge. A null leaves a gap. */
-export function chart(values, top, label) {
+/** Evenly spaced `values`, with `top` at the upper edge. A null leaves a gap. `mark` is from 0 to 1. */
+export function chart(values, top, label, mark = null) {
   const runs = [[]];
   values.forEach((value, index) => {
     if (value === null) runs.push([]);
@@ -24,5 +24,6 @@ export function chart(values, top, label) {
     { viewBox: "0 0 1 1", preserveAspectRatio: "none", role: "img", "aria-label": label },
     shape("path", { class: "area", d: area.join("") }),
     shape("path", { class: "line", d: line.join("") }),
+    shape("path", { class: "mark", d: mark === null ? "" : `M${mark},0V1` }),
   );
 }

@@ -22,6 +22,10 @@ const FIGURES = [
   ["skew", "Skew bound", (share) => percent(share, 2)],
 ];
 
+let plotted = null;
+/** How far along the charts the pointer is, from 0 to 1. */
+let pointed = null;
+
 const shown = (value, format) => (value === null ? "–" : format(value));
 const clock = (unixTime) => new Date(1000 * unixTime).toLocaleTimeString();
 const cell = (...content) => element("td", {}, ...content);
@@ -40,14 +44,28 @@ function figure({ recent, history }, [name, label, format]) {
   const values = history.map((point) => point[name]);
   const top = highest(values);
   const axis = (...ends) => element("p", { className: "axis" }, ...ends.map((end) => element("span", {}, end)));
+  const at = (share) => history[Math.round(share * (history.length - 1))] ?? recent;
+  const reading = pointed === null ? "" : `${clock(at(pointed).at)}: ${shown(at(pointed)[name], format)}`;
   return element(
     "figure",
     { className: "card" },
     element("figcaption", {}, label, element("output", { ariaLive: "off" }, shown(recent[name], format))),
-    axis(top ? format(top) : "\u00a0"),
-    chart(values, top, `${label}, at most ${format(top)}`),
-    axis(clock(history[0]?.at ?? recent.at), "now"),
+    axis(top ? format(top) : "\u00a0", reading),
+    chart(values, top, `${label}, at most ${format(top)}`, pointed),
+    axis(clock(at(0).at), clock(at(0.5).at), "now"),
   );
+}
+
+function showFigures() {
+  byId("figures").replaceChildren(...FIGURES.map((which) => figure(plotted, which)));
+}
+
+/** Every chart gives its figure for the moment at which the pointer is in any one. */
+function point({ type, target, clientX }) {
+  const box = type !== "pointerleave" && target.closest("figure")?.querySelector("svg").getBoundingClientRect();
+  const steps = Math.max(plotted.history.length - 1, 1);
+  pointed = box ? Math.round(steps * Math.min(Math.max((clientX - box.left) / box.width, 0), 1)) / steps : null;
+  showFigures();
 }
 
 function firmRow(firm, slowest, now) {
@@ -80,7 +98,8 @@ function show(report) {
   byId("pace").textContent = pace
     ? `${pace.firm} sets the pace, limited by ${pace.limit}. ${pace.detail}`
     : "No one firm sets the pace.";
-  byId("figures").replaceChildren(...FIGURES.map((which) => figure(report, which)));
+  plotted = report;
+  showFigures();
   const slowest = highest(firms.flatMap((firm) => firm.latency_history));
   const ailingFirst = firms.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
   byId("firms").replaceChildren(...ailingFirst.map((firm) => firmRow(firm, slowest, recent.at)));
@@ -89,6 +108,7 @@ function show(report) {
   );
 }
 
+for (const type of ["pointermove", "pointerleave"]) byId("figures").addEventListener(type, point);
 const { api } = await signIn({ admin: true });
 for (;;) {
   try {

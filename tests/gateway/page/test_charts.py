@@ -1,0 +1,37 @@
+"""The status page's charts."""
+
+import msgspec
+from playwright.async_api import Page, expect
+
+from enbanc.gateway.status import routes
+from enbanc.gateway.status.gauges import Gauges
+from enbanc.gateway.status.readings import Readings
+from enbanc.wire.feed import Status
+from tests.gateway.page.browser import NEEDS_BROWSER, sign_in
+from tests.gateway.rig import Rig
+
+pytestmark = NEEDS_BROWSER
+NOW = 1_800_000_000
+
+
+async def test_a_short_pause_of_nearly_an_hour_ago_can_be_read_off(page: Page, rig: Rig) -> None:
+    readings = Readings(routes._KEEP, routes._SPAN_S)
+    for ago_s in range(7200, -5, -5):
+        status = Status("east", 9, {}, {}, {}, [], {"committed": 250 * (7200 - ago_s)})
+        readings.take([status], Gauges(sessions=9, paused=7 * (ago_s == 3250)), NOW - ago_s, 5)
+    history = msgspec.to_builtins([interval.point() for interval in readings.intervals])
+    assert history[0]["at"] == NOW - 3600
+    report = await rig.admin.get("/v1/admin/status") | {"history": history}
+    await page.route("**/v1/admin/status", lambda route: route.fulfill(json=report))
+    await sign_in(page, f"{rig.url}/status", rig.admin.key)
+    paused, speed = (page.locator("figure", has_text=name) for name in ("Paused sessions", "Tokens a second"))
+    await expect(paused).to_be_visible()
+    box = await page.evaluate(
+        "document.querySelector('[aria-label^=Paused]').getBoundingClientRect().toJSON()"
+    )
+    await page.mouse.move(box["x"] + box["width"] / 10, box["y"] + 5)
+    clock = await page.evaluate("at => new Date(1000 * at).toLocaleTimeString()", NOW - 3240)
+    await expect(paused).to_contain_text(f"{clock}: 7")
+    await expect(speed).to_contain_text(f"{clock}: 250")
+    await page.mouse.move(0, 0)
+    await expect(paused).not_to_contain_text(clock)
