@@ -11,7 +11,7 @@ import math
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import asyncpg
 
@@ -23,6 +23,8 @@ from enbanc.wire import address
 
 _BATCH = 200
 """Pages in one transaction, which must be too short to hold up a standby's replay."""
+_SMALL, _TOGETHER = 16, 40
+"""Most relations have a page or two. Those with at most so many are read so many to a statement."""
 _LONGEST_REST_S = 5.0
 """A batch that was frozen or stalled did no more work for it."""
 _PATIENCE_S = 30.0
@@ -82,6 +84,24 @@ _LOST = f"""
     SELECT CASE WHEN block >= {_SIZE.format("$1")} THEN true ELSE {_GONE} END
     FROM {_FILE}, (SELECT $2::bigint AS block) AS wanted
 """
+_PLAINLY_SOUND = f"""
+    SELECT place - 1 FROM unnest($1::text[], $2::text[]) WITH ORDINALITY AS part (relation, source, place)
+    WHERE CASE
+        WHEN source IS NULL OR greatest({_SIZE.format("relation")}, {_SIZE.format("source")}) > {_SMALL}
+        THEN false
+        WHEN EXISTS ({_BLANKS.replace("$1", "relation").replace("$2", "0")}) THEN false
+        ELSE coalesce((SELECT max(target) FROM ({{}}) AS links (target)), -1) < {_SIZE.format("relation")} END
+"""
+"""Those that are small, have no blank page, and have no link beyond their end."""
+
+
+class _Part(NamedTuple):
+    table: str
+    relation: str
+    """The table, or one of its indexes."""
+    source: str | None
+    """The index whose links lead into it."""
+    links: str
 
 
 class NoInspector(Exception):
@@ -164,6 +184,11 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
     return ""
 
 
+def _parts(table: str, indexes: list[str]) -> list[_Part]:
+    rows = _Part(table, table, indexes[0] if indexes else None, _TO_ROWS)
+    return [rows, *(_Part(table, index, index, _TO_OWN_PAGES) for index in indexes)]
+
+
 class _Inspection:
     def __init__(self, connection: Connection, data: Path, rest: Callable[[], float]) -> None:
         self._connection = connection
@@ -188,17 +213,35 @@ class _Inspection:
             with contextlib.suppress(*_OUT_OF_REACH):
                 if not await self._batch(sequence, None, f"SELECT 0 FROM {sequence}"):
                     raise _Lost(f"the page of {sequence} is blank or missing")
-        for table, catalogue, indexes in await self._ask(_RELATIONS):
+        tables = await self._ask(_RELATIONS)
+        sound = await self._sift([part for table, _, indexes in tables for part in _parts(table, indexes)])
+        for table, catalogue, indexes in tables:
             try:
-                await self._check(table, table, indexes[0] if indexes else None, _TO_ROWS)
-                for index in indexes:
-                    await self._check(table, index, index, _TO_OWN_PAGES)
+                for part in _parts(table, indexes):
+                    if part not in sound:
+                        await self._check(*part)
             except _OUT_OF_REACH:
                 continue
             except (_Lost, asyncpg.DataCorruptedError, asyncpg.IndexCorruptedError) as error:
                 if catalogue or self._at_outcomes:
                     raise
                 raise _Lost(LostPage(str(error), table)) from error
+
+    async def _sift(self, parts: list[_Part]) -> set[_Part]:
+        """Those that need no closer look. It concludes nothing about the others, whatever it meets."""
+        sound: set[_Part] = set()
+        for links in _TO_ROWS, _TO_OWN_PAGES:
+            sql = _PLAINLY_SOUND.format(links.replace("$1", "source").replace("$2", "0"))
+            alike = [part for part in parts if part.links == links]
+            for first in range(0, len(alike), _TOGETHER):
+                some = alike[first : first + _TOGETHER]
+                names = [part.relation for part in some], [part.source for part in some]
+                try:
+                    sound.update(some[place] for place in await self._batch("pg_class", None, sql, *names))
+                except asyncpg.PostgresError:
+                    if self._connection.is_closed():
+                        raise
+        return sound
 
     async def _has(self, extension: str, *, must: bool = False) -> bool:
         """False if an earlier release made the database, and none of this one has led it yet."""
