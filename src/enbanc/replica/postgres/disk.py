@@ -26,6 +26,8 @@ from enbanc.wire import address
 
 MEMBERS = "members.json"
 _POLL_S = 0.1
+_FLUSHERS = 32
+"""A database has over a thousand files. PostgreSQL's programs would wait for each one's flush in turn."""
 _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
 """Left alone, a program that only reads takes two hours to learn that its server has gone."""
 _LEFT_BY_A_PRIMARY = re.compile(r"cluster state:\s+(in production|in crash recovery|shutting down)")
@@ -281,11 +283,10 @@ class Disk:
             await self.programs.run("sh", "-c", single, self.programs.postgres / "postgres", folder, script)
             outcomes.trust(folder)
             self.programs.hand_over(folder)
-            await self._postgres("initdb", "--sync-only", folder)
 
     async def copy(self, source: str, vet: _Vet, *, keep: bool, verify: bool = True) -> None:
         """`vet` sees the copy before it is used. `keep` sets the old database aside."""
-        options = ["--checkpoint=fast", "--no-manifest", "--no-password"]
+        options = ["--checkpoint=fast", "--no-manifest", "--no-password", "--no-sync"]
         options += [] if verify else ["--no-verify-checksums"]
         try:
             async with self._replacing(keep=keep) as folder:
@@ -361,6 +362,7 @@ class Disk:
             await asyncio.to_thread(shutil.rmtree, unused, ignore_errors=True)
         try:
             yield self._incoming
+            await self._flush(self._incoming)
         except ProgramFailed:
             await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
             raise
@@ -372,6 +374,11 @@ class Disk:
             self.data.rename(self.set_aside if keep else discarded)
         self._install()
         await asyncio.to_thread(shutil.rmtree, discarded, ignore_errors=True)
+
+    async def _flush(self, folder: Path) -> None:
+        paths = await asyncio.to_thread(lambda: [folder, *folder.rglob("*")])
+        listing = self.write(self.scratch / "unflushed", b"\0".join(map(os.fsencode, paths)))
+        await self.programs.run("xargs", "-0", "-a", listing, f"-P{_FLUSHERS}", "-n16", "sync")
 
     def _install(self) -> None:
         self._complete.rename(self.data)
