@@ -66,7 +66,7 @@ class Reader(Protocol):
 class Database(Reader, Protocol):
     """Statements use `$1` for arguments and `{name}` for the few words that differ by dialect.
 
-    Every method returns only what is durable, and raises `Unavailable` when the outcome is unknown.
+    All but `peek` return only what is durable, and raise `Unavailable` when the outcome is unknown.
     """
 
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
@@ -74,6 +74,9 @@ class Database(Reader, Protocol):
 
     async def reindex(self, table: str) -> None:
         """Rids the table's indexes of the entries of lost rows, while it is in use."""
+
+    async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        """As `read`, but it waits for no disk. So what it returns may yet be undone by a failover."""
 
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         """As `read`, but a slow store does not make it wait for other reads. Each may take a connection."""

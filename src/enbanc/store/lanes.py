@@ -39,6 +39,9 @@ class HistoryLane:
         reading.add_done_callback(leave)
         return await asyncio.shield(reading)
 
+    async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        return await self.read(sql, *arguments, batch=batch)
+
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         return await self._usual.read_urgently(sql)
 

@@ -87,6 +87,9 @@ class Filling:
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self._database.read(sql, *arguments, batch=batch)
 
+    async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        return await self._database.peek(sql, *arguments, batch=batch)
+
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         return await self._database.read_urgently(sql)
 

@@ -5,7 +5,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 
 from enbanc.store.backup.stamps import DAMAGE
-from enbanc.store.database import Database, Reader
+from enbanc.store.database import Batch, Database, Reader, Row, Value
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity import lost_scopes, missed_writes, values
 from enbanc.store.integrity.inventory import Loss, absent, lost_entries, ranges, same
@@ -25,15 +25,26 @@ _SESSIONS = f"""
     WHERE kind IS NOT NULL"""
 
 
-async def losses(database: Reader, *, rest: float = 0) -> list[Loss]:
+class _Peeking:
+    """A check has over a hundred statements, and a read of what is durable waits for two disks."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        return await self._database.peek(sql, *arguments, batch=batch)
+
+
+async def losses(database: Database, *, rest: float = 0) -> list[Loss]:
     """All that is lost. Between statements it rests `rest` times as long as it worked."""
     found: list[Loss] = []
     began = time.monotonic()
     try:
-        async for some in _parts(database):
+        async for some in _parts(_Peeking(database)):
             found += some
             await asyncio.sleep(rest * min(time.monotonic() - began, 1))
             began = time.monotonic()
+        await database.read("SELECT 1")  # It fails unless the primary can still commit.
     except Damaged as error:
         found.append(Loss("database", str(error).rpartition(": ")[2]))
     return list(dict.fromkeys(found))

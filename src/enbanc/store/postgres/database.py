@@ -127,6 +127,10 @@ class PostgresDatabase:
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self._ask(_query(sql, arguments, batch), self._readers, repeatable=True)
 
+    async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        work = functools.partial(self._fetch, query=_query(sql, arguments, batch))
+        return await self._run(work, self._readers, repeatable=True)
+
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         """A slow store has crowds in the readers' places, so it then takes a writer's."""
 

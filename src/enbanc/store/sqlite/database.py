@@ -74,6 +74,9 @@ class SqliteDatabase:
     async def reindex(self, table: str) -> None:
         """SQLite reports a blank page, and never uses it again."""
 
+    async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
+        return await self.read(sql, *arguments, batch=batch)
+
     async def read_urgently(self, sql: str) -> Sequence[Row]:
         return await self.read(sql)
 
