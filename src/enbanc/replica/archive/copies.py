@@ -7,6 +7,8 @@ import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import psutil
+
 from enbanc.replica.archive.backrest import spare
 from enbanc.replica.archive.catalog import Backup
 from enbanc.replica.archive.failures import NoRoom
@@ -22,6 +24,9 @@ _POLL_S = 0.05
 _PORT = 2
 """Part of its socket's name."""
 _NO_ROOM = "its disk has no room for a second database, which a repair needs"
+_SMALL = 256 << 20
+_AMPLE = 2 << 30
+"""Room for a small copy and its log, that leaves elections what they need."""
 _SETTINGS = {
     "listen_addresses": "",
     "port": _PORT,
@@ -50,14 +55,20 @@ class _Local(Nodes):
         return False
 
 
+def _fits_in_memory(size: int, memory: Path) -> bool:
+    """pgBackRest flushes each of over a thousand files in turn, which is most of a small copy's time."""
+    return size <= _SMALL and min(spare(memory), psutil.virtual_memory().available) >= _AMPLE
+
+
 class Copies:
     """One at a time, each made from the files of the last."""
 
-    def __init__(self, repository: Repository, disk: Disk, timeline: int) -> None:
+    def __init__(self, repository: Repository, disk: Disk, timeline: int, size: int) -> None:
+        """`size` is that of the largest."""
         self._repository = repository
         self._disk = disk
         self._timeline = timeline
-        self._folder = disk.run / "restored"
+        self._folder = (disk.scratch if _fits_in_memory(size, disk.scratch) else disk.run) / "restored"
 
     @contextlib.asynccontextmanager
     async def at(self, backup: Backup, lsn: int) -> AsyncIterator[Database]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections import deque
 from typing import NoReturn
@@ -10,6 +11,7 @@ import asyncpg
 import structlog
 from msgspec.structs import replace
 
+from enbanc.replica.archive import landmarks
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.copies import Copies
 from enbanc.replica.archive.requests import CHANNEL
@@ -123,8 +125,7 @@ class Repairer:
         if whole:
             with archiver.attempt("a backup"):
                 if archiver.backup_due:
-                    [(size,)] = await fetch(admin, "SELECT sum(pg_database_size(oid)) FROM pg_database")
-                    await archiver.back_up(int(size))
+                    await archiver.back_up(await _size(admin))
                 done = True
         self._retry_at = 0.0 if done else time.monotonic() + self._pause_s
         self._pause_s = _FIRST_RETRY_S if done else min(2 * self._pause_s, _LAST_RETRY_S)
@@ -135,7 +136,7 @@ class Repairer:
             await _drop_superseded_rows(admin)
             await _rebuild_broken_indexes(admin)
             self._reconciled = True
-        if not (suspect or await checking.losses(database, rest=_REST)):
+        if not (suspect or await self._finds_cause(admin, database)):
             self._missing = 0
             return
         self._repairing = True
@@ -152,6 +153,18 @@ class Repairer:
             log.error("the archive lacks some lost rows", losses=self._missing)
         elif mended or missing:
             log.info("every lost row is back", losses=mended + len(missing))
+
+    async def _finds_cause(self, admin: Connection, database: Database) -> bool:
+        """Checks at leisure, which can take minutes, unless a report or a request comes first."""
+        check = asyncio.create_task(checking.losses(database, rest=_REST))
+        try:
+            while (await asyncio.wait([check], timeout=_TURN_S))[1]:
+                if self._requests.difference(self._answered) or await _report(admin):
+                    return True
+            return bool(check.result())
+        finally:
+            check.cancel()
+            await asyncio.gather(check, return_exceptions=True)
 
     async def _check_pages(self) -> None:
         """While a page is still blank the standbys have its rows, and this node must make way for them.
@@ -170,14 +183,19 @@ class Repairer:
             await asyncio.sleep(POLL_S)
         with archiver.attempt("archiving"):  # What is there already may be enough.
             await archiver.update(survey=True)
-        copies = Copies(archiver.repository, self._disk, place.history.timeline)
-        search = Search(database, copies.at, missing)
-        try:
-            async with archiver.holding() as held:
+        async with archiver.holding() as held:
+            size = max([await _size(admin), *(backup.restored_size for backup in held.backups)])
+            copies = Copies(archiver.repository, self._disk, place.history.timeline, size)
+            search = Search(database, copies.at, functools.partial(landmarks.between, admin), missing)
+            try:
                 await search.run(list(stretches(held, place.history, end)))
-        finally:
-            await copies.discard()
+            finally:
+                await copies.discard()
         return list(search.missing)
+
+
+async def _size(admin: Connection) -> int:
+    return int((await fetch(admin, "SELECT sum(pg_database_size(oid)) FROM pg_database"))[0][0])
 
 
 async def _report(admin: Connection) -> bytes | None:

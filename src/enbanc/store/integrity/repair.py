@@ -5,7 +5,7 @@ that never change, and the inventory the rest, so no revocation, ending or retir
 """
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -44,22 +44,33 @@ async def check(address: str | Path) -> list[Loss]:
         return await check_database(store.database)
 
 
-async def check_database(database: Reader) -> list[Loss]:
+async def check_database(database: Database) -> list[Loss]:
     return await checking.losses(database)
 
 
-async def lost_in(scratch: Database, wanted: set[Loss]) -> set[Loss]:
+async def lost_in(scratch: Database, wanted: set[Loss], store: Reader) -> set[Loss]:
     """Those that a scratch copy lacks too: all, if it cannot be checked.
 
-    An index that leads past the end of its table stops the check, and so is rebuilt.
+    Its indexes are rebuilt, since they may have dropped rows that it still has, or lead past a table's end.
+    And only a session's row shows whether its text is whole, so it is given any that the store has got back.
     """
-    found = await checking.losses(scratch)
-    if any(loss.kind == "database" for loss in found):
-        for table in _TABLES:
+    for tables in tables_of(wanted), _TABLES:
+        for table in tables:
             with contextlib.suppress(StoreError):
                 await scratch.reindex(table)
         found = await checking.losses(scratch)
-    return wanted if any(loss.kind == "database" for loss in found) else wanted.intersection(found)
+        if all(loss.kind != "database" for loss in found):
+            break
+    else:
+        return wanted
+    parents = {Loss("sessions", name) for kind, name in wanted if kind in ("live", "pages")}
+    if hiding := parents.intersection(found) - wanted:
+        await scratch.reindex("sessions")
+        for kind, name in hiding:
+            with contextlib.suppress(Damaged):
+                await _insert(scratch, store, kind, name)
+        found = await checking.losses(scratch)
+    return wanted.intersection(found)
 
 
 async def merge(address: str | Path, copy: str | Path | None) -> Merged:
@@ -73,20 +84,22 @@ async def merge(address: str | Path, copy: str | Path | None) -> Merged:
             return await merge_from(store.database, source.database)
 
 
-async def merge_from(database: Database, copy: Reader | None) -> Merged:
-    """As `merge`, for a copy in the present schema."""
+async def merge_from(database: Database, copy: Reader | None, left: Sequence[Loss] = ()) -> Merged:
+    """As `merge`, for a copy in the present schema.
+
+    One who has many copies passes what the last merge `left` missing, which saves a check and the indexes'
+    rebuilding. An open session's tail that then turns out lost is left too, since a later copy may have more.
+    """
     if copy is not None:
         if await why_closed(copy) == REMOVALS:
             raise StoreError("a record of removals holds no texts: name a full backup")
         if not await same_installation(database, copy):
             raise StoreError("the copy belongs to another installation; nothing was changed")
     seen: set[Loss] = set()
-    missing = await checking.losses(database)
-    while fresh := [
-        loss for loss in missing if loss not in seen
-    ]:  # A session's row shows what else it lacks.
+    fresh = missing = list(left) or await checking.losses(database)
+    while fresh:  # A session's row shows what else it lacks.
         seen.update(fresh)
-        for table in _tables_of(fresh):
+        for table in tables_of(set(fresh).difference(left)):
             await database.reindex(table)
         order = [
             *missed_writes.KINDS,
@@ -101,10 +114,13 @@ async def merge_from(database: Database, copy: Reader | None) -> Merged:
             "database",
         ]
         for loss in sorted(fresh, key=lambda each: order.index(each.kind)):
+            if left and loss.kind == "live" and loss not in left:
+                continue
             with contextlib.suppress(Damaged):  # in the copy, or in a page that must be written
                 await values.clear(database, copy, loss)
                 await _mend(database, copy, loss)
         missing = await checking.losses(database)
+        fresh = [loss for loss in missing if loss not in seen]
     await checking.record(database, [str(loss.error()) for loss in missing])
     return Merged(len(seen.difference(missing)), missing)
 
@@ -130,7 +146,7 @@ async def write_off(address: str | Path) -> list[Loss]:
         return [loss for loss in given_up if loss not in left]
 
 
-def _tables_of(losses: Sequence[Loss]) -> set[str]:
+def tables_of(losses: Iterable[Loss]) -> set[str]:
     kinds = {loss.kind for loss in losses}.difference(missed_writes.KINDS)
     return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
 

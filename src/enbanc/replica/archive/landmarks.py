@@ -1,0 +1,29 @@
+"""The records of the log at which a table is likely to have lost rows. A search looks there first."""
+
+import asyncpg
+
+from enbanc.replica.election.timelines import SEGMENT
+from enbanc.store.postgres.servers import Connection, fetch
+
+REACH = 8 * SEGMENT
+"""So much log is read in about the time that a few copies take."""
+_LANDMARKS = r"""
+    WITH files AS MATERIALIZED (
+        SELECT '/(' || string_agg(pg_relation_filenode(part)::text, '|') || ')\M' AS pattern
+        FROM pg_class, unnest(ARRAY[oid, reltoastrelid]) AS part
+        WHERE relname = ANY ($3::text[]) AND relnamespace = to_regnamespace('enbanc'))
+    SELECT (start_lsn - '0/0')::bigint
+    FROM files, pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
+    WHERE CASE WHEN record_type LIKE '%+INIT' THEN block_ref ~ pattern
+               WHEN resource_manager = 'Storage' THEN record_type = 'TRUNCATE' OR description ~ pattern END"""
+
+
+async def between(admin: Connection, low: int, high: int, tables: set[str]) -> list[int]:
+    """Where a page of theirs was begun afresh, their files were replaced, or any file was cut short.
+
+    None, if the primary can no longer read that part of its log.
+    """
+    try:
+        return [lsn for (lsn,) in await fetch(admin, _LANDMARKS, low, high, list(tables))]
+    except asyncpg.PostgresError:
+        return []
