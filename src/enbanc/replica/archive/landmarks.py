@@ -11,17 +11,24 @@ _LANDMARKS = r"""
     WITH files AS MATERIALIZED (
         SELECT '/(' || string_agg(pg_relation_filenode(part)::text, '|') || ')\M' AS pattern
         FROM pg_class, unnest(ARRAY[oid, reltoastrelid]) AS part
-        WHERE relname = ANY ($3::text[]) AND relnamespace = to_regnamespace('enbanc'))
-    SELECT (start_lsn - '0/0')::bigint
-    FROM files, pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
-    WHERE CASE WHEN record_type LIKE '%+INIT' THEN block_ref ~ pattern
-               WHEN resource_manager = 'Storage' THEN record_type = 'TRUNCATE' OR description ~ pattern END"""
+        WHERE relname = ANY ($3::text[]) AND relnamespace = to_regnamespace('enbanc')),
+    records AS (
+        SELECT start_lsn, xid, record_type
+        FROM files, pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
+        WHERE CASE WHEN record_type LIKE '%+INIT' THEN block_ref ~ pattern
+                   WHEN record_type = 'COMMIT' THEN description LIKE '%; rels:%'
+                   ELSE resource_manager = 'Storage' END)
+    SELECT (start_lsn - '0/0')::bigint FROM records
+    WHERE CASE record_type WHEN 'COMMIT' THEN xid IN (SELECT xid FROM records WHERE record_type = 'CREATE')
+                           ELSE record_type <> 'CREATE' END
+    ORDER BY 1"""
+"""A rewrite is a transaction that both creates and drops files."""
 
 
 async def between(admin: Connection, low: int, high: int, tables: set[str]) -> list[int]:
-    """Where a page of theirs was begun afresh, their files were replaced, or any file was cut short.
+    """Where a page of theirs was begun afresh, or any table was rewritten or cut short.
 
-    None, if the primary can no longer read that part of its log.
+    There are none if the primary can no longer read that part of its log.
     """
     try:
         return [lsn for (lsn,) in await fetch(admin, _LANDMARKS, low, high, list(tables))]
