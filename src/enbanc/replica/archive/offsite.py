@@ -114,7 +114,10 @@ class Offsite(BackRest):
         file = held.history.file(whole)
         names = await self._run("repo-ls", rf"--filter=^{file}\..*\.part$", f"{self._log}/{file[:16]}")
         start = max((int(name.split(".")[1], 16) for name in names.split()), default=0)
-        return whole + start + len((await self._parts(file, start)).content) > lsn
+        last = await self._parts(file, start)
+        if last.is_cut:
+            raise Hindrance("the end of its log cannot be read; if this lasts, give this store a new place")
+        return whole + start + len(last.content) > lsn
 
     async def tail(self, history: History, lsn: int) -> Tail:
         """The log from the end of the whole files. The last primary may not have come to ship any."""
