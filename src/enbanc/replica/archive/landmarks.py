@@ -25,12 +25,12 @@ _LANDMARKS = r"""
 """A rewrite is a transaction that both creates and drops files."""
 
 
-async def between(admin: Connection, low: int, high: int, tables: set[str]) -> list[int]:
+async def between(admin: Connection, low: int, high: int, tables: set[str]) -> list[int] | None:
     """Where a page of theirs was begun afresh, or any table was rewritten or cut short.
 
-    There are none if the primary can no longer read that part of its log.
+    None if the primary lacks some of that log. It may have a later part.
     """
     try:
         return [lsn for (lsn,) in await fetch(admin, _LANDMARKS, low, high, list(tables))]
     except asyncpg.PostgresError:
-        return []
+        return None

@@ -22,7 +22,7 @@ from enbanc.store.integrity.inventory import Loss
 from enbanc.store.schema import migrate
 
 Restore = Callable[[Backup, int], AbstractAsyncContextManager[Database]]
-Landmarks = Callable[[int, int, set[str]], Awaitable[list[int]]]
+Landmarks = Callable[[int, int, set[str]], Awaitable[list[int] | None]]
 _RECORD = 24
 """No record of the log has fewer bytes."""
 
