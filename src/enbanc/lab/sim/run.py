@@ -1,6 +1,7 @@
 """One simulated benchmark, and the account of where its time went."""
 
 import hashlib
+import math
 import random
 from collections import defaultdict
 from collections.abc import Iterator
@@ -84,6 +85,8 @@ def play(scenario: Scenario, codes: U16, workload: Workload) -> tuple[BenchRepor
     usage, firms = Usage(scenario.timing.window_s), len(scenario.conditions.firms)
     usage.totals.update(used)
     used["written"] = sum(each.in_window for each in records)
+    spans = np.clip([(each.submitted, each.ended or 0) for each in records], *scenario.timing.window)
+    used["open_s"] = float(np.diff(spans).sum())
     report = assemble({"seed": scenario.seed}, firms, Played(records, 0), usage, 0, [])
     read = used["server_read"] / firms
     reading = prefill.measure(records, scenario.timing.window, read, scenario.conditions)
@@ -101,10 +104,11 @@ def simulate(trial: Trial) -> Outcome:
     spent["wasted"] = spent["scored"] * (1 - written * firms / max(used["server_scored"], 1))
     spent["scored"] -= spent["wasted"]
     spent["idle"] = scenario.timing.window_s - sum(spent.values())
-    account = {part: seconds * workload.lanes / written for part, seconds in spent.items()}
+    lanes = used["open_s"] / scenario.timing.window_s if report.reading else workload.lanes  # Some think.
+    account = {part: seconds * lanes / written for part, seconds in spent.items()}
     read = min(used["server_read"] / firms, used["prompt_tokens"]) / written
     length = float(np.mean([session.length for session in report.sessions]))
-    return Outcome(report, account, roofline(scenario, codes, workload.lanes, read, length))
+    return Outcome(report, account, roofline(scenario, codes, math.ceil(lanes), read, length))
 
 
 def lines(outcomes: list[Outcome]) -> Iterator[str]:
