@@ -1,6 +1,7 @@
 """Loads what a coordinator is to work on from the store: rosters, and the sessions that it owns."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import Callable, Container, Iterable
 
@@ -21,6 +22,8 @@ from enbanc.store import Store
 from enbanc.store.integrity.inventory import apart
 
 _BATCH = 128
+_TOKENS_AT_ONCE = 100_000
+"""Starting on so many takes about 10 ms, in which no other session moves."""
 _DAMAGED = "the stored record of this session is damaged"
 _log = structlog.get_logger()
 
@@ -78,7 +81,13 @@ class Intake:
                 await self._load(names[::2])
                 await self._load(names[1::2])
         else:
-            self.take(each for part in parts for each in part)
+            taken = 0
+            for transcript in itertools.chain(*parts):
+                if taken >= _TOKENS_AT_ONCE:
+                    taken = 0
+                    await asyncio.sleep(0)
+                self.take([transcript])
+                taken += len(transcript.session.prompt)
 
     def _condemn(self, session: str, error: Exception) -> None:
         reason = str(error) if isinstance(error, Altered) else describe(error)

@@ -9,8 +9,10 @@ from collections.abc import Sequence
 from typing import NamedTuple, get_args
 
 import msgspec
+import numpy as np
 
 from enbanc.coordinator.firms.trust import server_document
+from enbanc.decoding.arrays import token_array
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import RequestError, Sampling, SessionRequest, convert, resolve, tidied
 from enbanc.domain.roster import Roster
@@ -110,10 +112,17 @@ def _check_settings(session: Session, roster: Roster) -> None:
         raise Altered("no session under rule 1 can have a penalty")
     if not 0 < len(session.prompt) <= roster.context - session.settings.max_tokens:
         raise Altered("the prompt and max_tokens do not fit the roster's context")
-    if min(session.prompt) < 0 or max(session.prompt) >= roster.vocabulary.size:
+    if not _all_below(session.prompt, roster.vocabulary.size):
         raise Altered("the prompt holds a token outside the vocabulary")
     if not 0 <= session.cached_tokens <= len(session.prompt):
         raise Altered("cached_tokens is not a part of the prompt")
+
+
+def _all_below(tokens: Sequence[int], size: int) -> bool:
+    try:
+        return bool(token_array(tokens).view(np.uint64).max() < size)
+    except OverflowError:
+        return False
 
 
 def _check_prompt(session: Session, roster: Roster, tokenizer: Tokenizer) -> list[str]:

@@ -25,7 +25,7 @@ from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
-from enbanc.decoding.arrays import I64
+from enbanc.decoding.arrays import I64, token_array
 from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
@@ -352,7 +352,7 @@ class Engine:
     def _rebuild(self, entry: Entry) -> None:
         done = len(entry.tokens) - entry.prompt
         settings = entry.settings if done else redrawn(entry.settings, entry.redraws)
-        rule, tokens = Rule.of(settings, self._roster.vocabulary.size), np.array(entry.tokens, np.int64)
+        rule, tokens = Rule.of(settings, self._roster.vocabulary.size), token_array(entry.tokens)
         arrival = arrive(entry.session, tokens, done, settings.max_tokens, rule, audit=entry.audit)
         entry.arrival = with_proofs(arrival) if entry.needs_proofs else arrival
 
