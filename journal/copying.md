@@ -13,7 +13,7 @@ that is not listed, its noise and whether another token matched as long. Where t
 
 We considered mixing a copy distribution into the drafter's, and did not build it. Its weight would have to be learnt too, and the odds know only ratios of scores, so a lone candidate would always have had the same chance.
 
-The match is found by scanning the trunk, with no index. So nothing is kept, and nothing has to be forgotten.
+The match is found by scanning the trunk, with no index. So nothing is kept, and nothing has to be forgotten. Prompts over 4,096 tokens [later got an index](long-prompts.md).
 
 ## What it gains by itself
 
