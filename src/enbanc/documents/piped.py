@@ -12,7 +12,7 @@ from enbanc.documents.document import DocumentError
 from enbanc.documents.word import read_word
 
 _MOST_MEMORY = 200 << 20
-_MOST_CHARACTERS = 500_000
+_MOST_CHARACTERS = 2_000_000
 
 
 def main() -> int:

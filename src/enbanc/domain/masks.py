@@ -17,7 +17,7 @@ LONGEST_MASK = 1000
 RULE: Literal[2] = 2
 """How a new session's placeholders are read. A session keeps its rule, so its text never changes."""
 
-_KINDS = ("Party", "Person", "Address", "Email", "Website", "Phone", "Amount", "Name", "Identifier")
+KINDS = ("Party", "Person", "Address", "Email", "Website", "Phone", "Amount", "Name", "Identifier")
 _NUMBER = "[0-9]{1,5}(?:-[0-9]{1,5})?"
 _UNIT = (
     r"(?i: ?%|[a-rt-z]|s[a-z]| (?:per ?cent|thousand|million|billion"
@@ -39,19 +39,19 @@ def _unfinished(kinds: tuple[str, ...], sequel: str) -> re.Pattern[str]:
     return re.compile(rf"(?:\[?(?:(?:{kind}) [0-9-]{{0,12}}{sequel}|{begun})|\[)\Z")
 
 
-LABEL = re.compile(rf"(?:{_either(_KINDS)}) {_NUMBER}")
+LABEL = re.compile(rf"(?:{_either(KINDS)}) {_NUMBER}")
 """A placeholder without its brackets, which models often leave out."""
 _PLACEHOLDER = {
     1: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,-]?[0-9])"),
     2: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,/:-]?[0-9]|{_UNIT})"),
 }
 _UNFINISHED = {
-    1: _unfinished(_KINDS[:-1], "[.,]?"),
-    2: _unfinished(_KINDS, "(?:[.,/:]|(?<=[0-9])s?(?: [A-Za-z]{0,8}){0,2})?"),
+    1: _unfinished(KINDS[:-1], "[.,]?"),
+    2: _unfinished(KINDS, "(?:[.,/:]|(?<=[0-9])s?(?: [A-Za-z]{0,8}){0,2})?"),
 }
 _CUT = re.compile(rf"(?:\[[A-Za-z]{{0,10}}(?: [0-9-]{{0,11}})?|{LABEL.pattern}-?)\Z")
 _LEFT_OVER = re.compile(
-    rf"\[(?:(?i:{'|'.join(_KINDS)})(?![a-z])[^][\n]{{0,20}}|[A-Za-z]{{2,20}} {_NUMBER})\]"
+    rf"\[(?:(?i:{'|'.join(KINDS)})(?![a-z])[^][\n]{{0,20}}|[A-Za-z]{{2,20}} {_NUMBER})\]"
     rf"|\b(?P<bare>{_PLACEHOLDER[2].pattern})"
 )
 """What looks like a placeholder, also as models misspell or imitate one: [party1], [Party B], [Date 1]."""
@@ -142,7 +142,8 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
 
     def own_labels(self) -> set[str]:
         """The prompt's words that look like a bare placeholder."""
-        return set(LABEL.findall(self.prompt)) - self._real.keys()
+        hidden = LABEL.findall("\n".join(self._real.values()))
+        return set(LABEL.findall(self.prompt)) - self._real.keys() | set(hidden)
 
     @functools.cached_property
     def _sharing(self) -> set[str]:
@@ -151,6 +152,11 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     @functools.cached_property
     def _real(self) -> dict[str, str]:
         return {mask.placeholder.strip("[]"): mask.text for mask in self.masks}
+
+
+def is_revealed(text: str, at: int) -> bool:
+    """Whether a label that starts there would be taken for a placeholder."""
+    return bool((label := _PLACEHOLDER[RULE].match(text, at)) and not _is_prose(label, ""))
 
 
 def _is_prose(label: re.Match[str], before: str) -> bool:

@@ -6,7 +6,7 @@ import unicodedata
 import msgspec
 
 from enbanc.domain.normal_forms import decomposed
-from enbanc.domain.spelling import STROKED
+from enbanc.domain.strokes import STROKED
 
 MOST_WORDS = 16
 _LONGEST_WORD = 200

@@ -4,11 +4,16 @@ Nothing here is cached between calls: a quick answer would show what another use
 """
 
 import bisect
+import functools
 import re
 import unicodedata
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
-STROKED = dict(zip("øØłŁđĐðÐħĦı", "oOlLdDdDhHi", strict=True))
+import numpy as np
+from numpy.typing import NDArray
+
+from enbanc.domain.strokes import STROKED
+
 _JOINED = {"æ": "ae", "Æ": "Ae", "œ": "oe", "Œ": "Oe", "þ": "th", "Þ": "Th", "ß": "ss", "ẞ": "SS"}
 _PLAIN = (
     STROKED
@@ -28,17 +33,21 @@ _LOOKALIKES = str.maketrans("авекмнорстухіјѕαβεζηικμνο�
 """Cyrillic and Greek letters that pass for Latin ones, in one case or the other."""
 _UMLAUT = re.compile("[äöüø]|[aou]\u0308|(?P<ring>å|a\u030a)", re.IGNORECASE)
 _OFF_THE_LINE = "<super>", "<sub>"
-_BLANKS = re.compile(r"(?:\s|%20){2,}|%20")
+_SHORT = 1000
+"""Characters, below which arrays cost more than they save."""
 _BETWEEN_DIGITS = re.compile(r"(?<=\d)(\W)(?=\d)")
+
+
+_Codes = NDArray[np.uint32]
+_Offsets = NDArray[np.intp]
+_Change = Callable[[str], str]
 
 
 class View:
     """A text with each character replaced by any number of others, and the way back to its offsets."""
 
-    def __init__(self, text: str, pieces: Sequence[str]) -> None:
-        self._original = text
-        self.text = "".join(pieces)
-        self._origins = [at for at, piece in enumerate(pieces) for _ in piece]
+    def __init__(self, original: str, text: str, origins: Callable[[], _Offsets]) -> None:
+        self._original, self.text, self._find_origins = original, text, origins
 
     def original(self, start: int, end: int) -> tuple[int, int]:
         """The whole characters, with their accents, that these came from."""
@@ -51,44 +60,61 @@ class View:
         """Where the character at that offset of the original went, or else the next that was kept."""
         return bisect.bisect_left(self._origins, offset)
 
+    @functools.cached_property
+    def _origins(self) -> memoryview:
+        return self._find_origins().data
+
 
 def plain(text: str) -> View:
     """Without accents, ligatures or invisible characters, and with one kind of dash and quote. Case stays.
 
     A run of blanks becomes a line break if it holds one, else a tab, since it may part two columns.
     """
-    pieces = _each(text, _plain)
-    shown = [at for at, piece in enumerate(pieces) if piece]
-    for run in _BLANKS.finditer("".join([pieces[at][0] if len(pieces[at]) == 1 else "x" for at in shown])):
-        for at in shown[run.start() : run.end()]:
-            pieces[at] = ""
-        pieces[shown[run.start()]] = "\n" if "\n" in run[0] else " " if run[0] == "%20" else "\t"
-    return View(text, pieces)
+    if text.isascii() and text.isprintable() and "  " not in text and "%20" not in text:
+        return View(text, text, lambda: np.arange(len(text)))
+    codes, origins, later = _changed(text, _plain)
+    single = codes.copy()
+    single[later] = single[later - 1] = 0  # Part of one character is no blank.
+    blank = (single == ord(" ")) | (single == ord("\n")) | (single == ord("\t"))
+    escaped = np.flatnonzero(single[:-2] == ord("%"))
+    escaped = escaped[(single[escaped + 1] == ord("2")) & (single[escaped + 2] == ord("0"))]
+    blank[escaped] = blank[escaped + 1] = blank[escaped + 2] = True
+    dropped = np.flatnonzero(blank[1:] & blank[:-1]) + 1
+    starts = dropped[np.diff(dropped, prepend=-1) > 1] - 1
+    ends = dropped[np.diff(dropped, append=len(codes) + 1) > 1] + 1
+    breaks = np.flatnonzero(single == ord("\n"))
+    has_break = np.searchsorted(breaks, starts) < np.searchsorted(breaks, ends)
+    is_one_escape = (ends - starts == 3) & (codes[starts] == ord("%"))
+    codes[starts] = np.where(has_break, ord("\n"), np.where(is_one_escape, ord(" "), ord("\t")))
+    return _view(text, np.delete(codes, dropped), np.delete(origins, dropped))
 
 
 def letters(plain_text: str) -> View:
     """Only its letters, digits and currency signs, in no case. Project Heron and project_heron agree."""
-    return View(plain_text, _each(plain_text, _letter))
+    return _folded(plain_text, _letter)
 
 
 def letters_spelled_out(text: str, view: View) -> View | None:
     """The `letters` of `view`, which is `plain(text)`, with ö as oe and so on. None if there is no such."""
-    added = {view.place(found.start()): "a" if found["ring"] else "e" for found in _UMLAUT.finditer(text)}
+    umlauts = (_UMLAUT.match(text, at - (text[at] in "\u0308\u030a")) for at in _not_ascii(text))
+    added = {view.place(found.start()): "a" if found["ring"] else "e" for found in umlauts if found}
     if not added:
         return None
-    return View(view.text, [each + added.get(at, "") for at, each in enumerate(_each(view.text, _letter))])
+    codes, origins, _ = _changed(view.text, _letter)
+    at = np.searchsorted(origins, list(added), "right")
+    codes = np.insert(codes, at, _codes("".join(added.values())))
+    return _view(view.text, codes, np.insert(origins, at, list(added)))
 
 
 def edges_of_marks(text: str, view: View) -> set[int]:
     """Where raised or lowered letters, such as an endnote's mark, start and end in `plain(text)`."""
-    small = {each for each in set(text) if unicodedata.decomposition(each).startswith(_OFF_THE_LINE)}
-    edges = range(1, len(text)) if small else ()
-    return {view.place(at) for at in edges if (text[at - 1] in small) != (text[at] in small)}
+    small = {at for at in _not_ascii(text) if unicodedata.decomposition(text[at]).startswith(_OFF_THE_LINE)}
+    return {view.place(at) for at in small ^ {at + 1 for at in small} if 0 < at < len(text)}
 
 
 def signs(plain_text: str) -> View:
     """All but its blanks, in no case. This is for terms such as C++, whose letters do not tell them apart."""
-    return View(plain_text, _each(plain_text, lambda each: _uncased(each.strip())))
+    return _folded(plain_text, _sign)
 
 
 def term_key(term: str) -> str:
@@ -104,9 +130,42 @@ def label_key(label: str) -> str:
     return " ".join(plain(label).text.casefold().split())
 
 
-def _each(text: str, change: Callable[[str], str]) -> list[str]:
-    changed = {each: change(each) for each in set(text)}
-    return [changed[each] for each in text]
+def _folded(text: str, change: _Change) -> View:
+    if len(text) < _SHORT and text.isascii():
+        return View(text, text.translate(_ascii_table(change)), lambda: _changed(text, change)[1])
+    return _view(text, *_changed(text, change)[:2])
+
+
+def _changed(text: str, change: _Change) -> tuple[_Codes, _Offsets, _Offsets]:
+    """The new characters, where each came from, and which are not the first to come from there."""
+    codes = _codes(text).astype(np.intp)
+    rare = np.flatnonzero(codes > 127)
+    others, numbers = np.unique(codes[rare], return_inverse=True)
+    codes[rare] = 128 + numbers
+    pieces = [*_ascii_table(change), *(change(chr(code)) for code in others)]
+    lengths = np.array(list(map(len, pieces)))
+    origins = np.repeat(np.arange(len(codes)), lengths[codes])
+    places = (np.cumsum(lengths) - lengths)[codes[origins]]
+    later = np.flatnonzero(origins[1:] == origins[:-1]) + 1
+    places[later] += later - np.searchsorted(origins, origins[later])
+    return _codes("".join(pieces))[places], origins, later
+
+
+@functools.cache
+def _ascii_table(change: _Change) -> list[str]:
+    return [change(chr(code)) for code in range(128)]
+
+
+def _codes(text: str) -> _Codes:
+    return np.frombuffer(text.encode("utf-32-le", "surrogatepass"), "<u4")
+
+
+def _not_ascii(text: str) -> list[int]:
+    return [] if text.isascii() else np.flatnonzero(_codes(text) > 127).tolist()
+
+
+def _view(original: str, codes: _Codes, origins: _Offsets) -> View:
+    return View(original, str(codes.data, "utf-32-le", "surrogatepass"), lambda: origins)
 
 
 def _plain(character: str) -> str:
@@ -124,6 +183,10 @@ def _plain(character: str) -> str:
 def _letter(character: str) -> str:
     kept = unicodedata.category(character).startswith(("L", "N", "M", "Sc"))
     return _uncased(character) if kept else "and" if character == "&" else ""
+
+
+def _sign(character: str) -> str:
+    return _uncased(character.strip())
 
 
 def _uncased(character: str) -> str:

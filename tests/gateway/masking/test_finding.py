@@ -15,12 +15,12 @@ from enbanc.domain.masks import LONGEST_MASK, Terms
 from enbanc.domain.request import RequestError
 from enbanc.gateway.limits.shares import Shares, Visit
 from enbanc.gateway.masking import detector
-from enbanc.gateway.masking.detector import passages
 from enbanc.lab.study.masking import score
 from enbanc.masking.detect import recogniser
 from enbanc.masking.detect.finding import find
+from enbanc.masking.detect.passages import passages
 from enbanc.masking.detect.recogniser import Guess
-from enbanc.masking.match.hiding import hide
+from enbanc.masking.match.hiding import Source, hide
 
 pytestmark = pytest.mark.heavy
 TUNING, INSTRUCTIONS = (
@@ -58,7 +58,9 @@ TUNING, INSTRUCTIONS = (
     ],
 )
 def test_each_is_found_whole(text: str, expected: dict[str, str]) -> None:
-    assert {text[start:end]: kind for start, end, kind in find(text, recogniser.load())} == expected
+    assert {
+        text[start:end]: kind for start, end, kind in find([(text, None)], recogniser.load())[0]
+    } == expected
 
 
 @pytest.mark.parametrize(
@@ -66,7 +68,7 @@ def test_each_is_found_whole(text: str, expected: dict[str, str]) -> None:
     ["10 to 15 million euros", "$10 and 15 million", "$10,000 to 15,000", "five or six million dollars"],
 )
 def test_a_range_in_words_is_found_whole(text: str) -> None:
-    assert find(text, recogniser.load()) == [(0, len(text), "Amount")]
+    assert find([(text, None)], recogniser.load())[0] == [(0, len(text), "Amount")]
 
 
 async def test_the_passages_that_detection_was_tuned_on_stay_hidden() -> None:
@@ -125,7 +127,7 @@ def test_any_jumble_of_such_text_gives_spans_within_it(monkeypatch: pytest.Monke
     rng, model = random.Random(0), recogniser.load()
     pieces = [*re.findall(r"\w+|\W", " ".join(each["text"] for each in TUNING)), *"\n\t\0ﬃ½\u0301\u200d会٣ǅ¹"]
     guesses = [recogniser.Guess(chance, kind) for chance in (0, 0.7, 1) for kind in ("PER", "ORG", "LOC")]
-    monkeypatch.setattr(model, "guess", lambda words: rng.choices(guesses, k=len(words)))
+    monkeypatch.setattr(model, "guess", lambda words, _: rng.choices(guesses, k=len(words)))
     for _ in range(3000):
         starts = [rng.randrange(len(pieces)) for _ in range(rng.randrange(6))]
         text = "".join(
@@ -133,7 +135,8 @@ def test_any_jumble_of_such_text_gives_spans_within_it(monkeypatch: pytest.Monke
             for at in starts
             for piece in [*pieces[at : at + rng.randrange(9)], rng.choice(pieces[-11:] + [""] * 20)]
         )
-        assert all(0 <= start < end <= len(text) for start, end, _ in find(text, model))
+        [found] = find([(text, None if len(text) % 2 else ())], model)
+        assert all(0 <= start < end <= len(text) for start, end, _ in found)
 
 
 def test_a_name_that_a_passage_ends_in_is_whole_in_the_next() -> None:
@@ -224,31 +227,33 @@ async def test_a_link_does_not_take_in_the_prose_below_it(text: str, expected: s
 def test_a_long_link_that_overlaps_itself_is_refused_before_it_is_looked_at_everywhere() -> None:
     link = "ab://" + "ab" * 5000
     with pytest.raises(RequestError, match="occur over"):
-        hide([f"{link} see {'ab' * 7000}"], {link: "Website"}, Terms(), (), str.islower)
+        hide([f"{link} see {'ab' * 7000}"], {link: "Website"}, Terms(), Source(), str.islower)
 
 
 async def masked(text: str) -> str:
     with contextlib.closing(detector.Detector()) as finder:
-        return hide([text], await finder.terms("ada", text), Terms(), (), await finder.ordinary()).texts[0]
+        return hide(
+            [text], await finder.terms("ada", text), Terms(), Source(), await finder.ordinary()
+        ).texts[0]
 
 
 def test_a_passage_cannot_grow_as_it_is_made_plain(monkeypatch: pytest.MonkeyPatch) -> None:
     model, read = recogniser.load(), []
     monkeypatch.setattr(
-        type(model), "guess", lambda _, words: read.extend(words) or [Guess(0, "")] * len(words)
+        type(model), "guess", lambda _, words, __: read.extend(words) or [Guess(0, "")] * len(words)
     )
-    find("\ufdfa" * 1990, model)
+    find([("\ufdfa" * 1990, None)], model)
     assert len("".join(read)) <= 4 * 1990
 
 
 async def test_abandoned_detections_hold_only_one_thread(monkeypatch: pytest.MonkeyPatch) -> None:
     began, finish, shares = threading.Semaphore(0), threading.Event(), Shares()
 
-    def slow(passage: str, _: object) -> list[object]:
-        if passage.startswith("slow"):
+    def slow(some: list[tuple[str, None]], _: object) -> list[object]:
+        if some[0][0].startswith("slow"):
             began.release()
             finish.wait()
-        return []
+        return [[]]
 
     async def preview(user: str, text: str) -> None:
         with (visit := Visit(shares)).current():

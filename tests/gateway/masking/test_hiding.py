@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 
 from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.domain.request import RequestError
-from enbanc.masking.match.hiding import hide
+from enbanc.masking.match.hiding import Source, hide
 from enbanc.masking.match.matching import Abandoned, Effort
-from enbanc.masking.match.parties import with_short_forms
+from enbanc.masking.match.parties import ShortForms
 
 FOUND = {"Acme": "Party", "Acme Ltd": "Party", "Jo O'Roe": "Person", "Ltd Jo": "Party", "$5": "Amount"}
 FOUND["Zed Inc."] = "Party"
@@ -25,9 +25,9 @@ def ordinary(word: str) -> bool:
     ("text", "terms", "expected"),
     [
         (
-            "ACME owes Acme's agent $5, not $50",
+            "Acme owes ACME's agent $5, not $50",
             Terms(),
-            "[PARTY 1] owes [Party 1]'s agent [Amount 1], not $50",
+            "[Party 1] owes [PARTY 1]'s agent [Amount 1], not $50",
         ),
         ("Acme Ltd or Acme\nLtd or Acme", Terms(), "[Party 1] or [Party 1-2] or [Party 1-3]"),
         ("the acme of Acmes, AcmeCloud", Terms(), "the acme of [Party 1]s, [Party 1]Cloud"),
@@ -42,7 +42,7 @@ def ordinary(word: str) -> bool:
     ],
 )
 def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expected: str) -> None:
-    assert hide([text], FOUND, terms, (), ordinary).texts == [expected]
+    assert hide([text], FOUND, terms, Source(), ordinary).texts == [expected]
 
 
 @pytest.mark.parametrize(
@@ -74,13 +74,13 @@ def test_every_spelling_is_hidden_and_nothing_else(text: str, terms: Terms, expe
     ],
 )
 def test_short_terms_marks_and_umlauts(term: str, text: str, expected: str) -> None:
-    assert hide([text], {}, Terms((term,)), (), ordinary).texts == [expected]
+    assert hide([text], {}, Terms((term,)), Source(), ordinary).texts == [expected]
 
 
 @pytest.mark.parametrize(
     ("found", "expected"),
     [
-        ("Kest, Kest Oil Ltd, Kest Oil, Kest Oil Limited, KOL", "1-2, 1, 1-3, 1-4, 1"),
+        ("Kest, Kest Oil Ltd, Kest Oil, Kest Oil Limited, KOL", "1, 1-2, 1-3, 1-4, 1"),
         ("Ida M. Roe, Ida Roe, Roe, Ida", "1, 1-2, 1-3, 1-4"),
         ("Ida Roe, Tom Roe, Roe, Tom", "1, 2, 3, 2-2"),
         ("Kest Oil Ltd, Kest Oil Inc, Kest Ltd, Kest Oil", "1, 2, 3, 4"),
@@ -88,24 +88,26 @@ def test_short_terms_marks_and_umlauts(term: str, text: str, expected: str) -> N
     ],
 )
 def test_a_party_has_one_number_and_shares_it_with_no_other(found: str, expected: str) -> None:
-    [masked] = hide([found], dict.fromkeys(found.split(", "), "Party"), Terms(), (), ordinary).texts
+    [masked] = hide([found], dict.fromkeys(found.split(", "), "Party"), Terms(), Source(), ordinary).texts
     assert re.sub(r"(?i)\[party |\]", "", masked) == expected
 
 
 def test_a_short_name_takes_the_number_that_a_parent_gave_its_party() -> None:
     inherited = [Mask("[Party 1]", "Acme Ltd"), Mask("[Party 2]", "Kest Oil Ltd")]
-    assert hide(["Ask Kest"], {"Kest": "Person"}, Terms(), inherited, ordinary).texts == ["Ask [Party 2-2]"]
+    assert hide(["Ask Kest"], {"Kest": "Person"}, Terms(), Source(inherited), ordinary).texts == [
+        "Ask [Party 2-2]"
+    ]
 
 
 def test_a_known_short_form_has_no_short_forms() -> None:
-    remembered = with_short_forms([("Kest Widgets Ltd", "Party")], ordinary)
-    assert with_short_forms(remembered.items(), ordinary) == remembered
+    remembered = ShortForms(ordinary).added_to([("Kest Widgets Ltd", "Party")])
+    assert ShortForms(ordinary).added_to(remembered.items()) == remembered
 
 
 @given(st.lists(st.sampled_from([*FOUND, "ACME", " ", "\n", "[", "]", "[Party 1]", "Party 2", *"-1x.X"])))
 def test_revealing_gives_the_text_back(parts: list[str]) -> None:
     text = "".join(parts)
-    [masked], masks, _ = hide([text], FOUND, Terms(), [Mask("[Party 2]", "Acme")], ordinary)
+    [masked], masks, *_ = hide([text], FOUND, Terms(), Source([Mask("[Party 2]", "Acme")]), ordinary)
     assert Masking(masked, (), masks, Terms(), rule=RULE).reveal(masked) == text
 
 
@@ -140,7 +142,7 @@ def test_revealing_gives_the_text_back(parts: list[str]) -> None:
     ],
 )
 def test_her_term_is_hidden_however_it_is_spelled(term: str, text: str, expected: str) -> None:
-    [masked] = hide([text], {}, Terms((term,)), (), ordinary).texts
+    [masked] = hide([text], {}, Terms((term,)), Source(), ordinary).texts
     assert re.sub(r"\[.*?\]", "#", masked) == expected
 
 
@@ -151,19 +153,19 @@ def test_her_term_is_hidden_however_it_is_spelled(term: str, text: str, expected
 @pytest.mark.parametrize("inherited", [[], [Mask("[Party 1]", "Acme")]])
 def test_a_prompts_own_label_never_becomes_a_name(own: str, inherited: list[Mask]) -> None:
     """The models may write it back with a plain space."""
-    [masked], masks, _ = hide([f"{own} pays Acme"], FOUND, Terms(), inherited, ordinary)
+    [masked], masks, *_ = hide([f"{own} pays Acme"], FOUND, Terms(), Source(inherited), ordinary)
     assert Masking(masked, (), masks, Terms(), rule=RULE).reveal("Party 1, [Party 2]") == "Party 1, Acme"
 
 
 def test_a_found_name_is_hidden_without_its_ampersand_unless_it_is_short() -> None:
     found = {"Roe & Sons": "Party", "P&L": "Party"}
-    assert hide(["roe_sons.pdf, PL"], found, Terms(), (), ordinary).texts == ["[Party 1].pdf, PL"]
+    assert hide(["roe_sons.pdf, PL"], found, Terms(), Source(), ordinary).texts == ["[Party 1].pdf, PL"]
 
 
 def test_a_found_name_needs_its_capital_only_if_it_is_an_ordinary_word() -> None:
     text, found = "quillon may cook for Cook in cook_notes.txt", {"Quillon": "Party", "Cook": "Person"}
     expected = "[Party 1] may cook for [Person 1] in [Person 1-2]_notes.txt"
-    assert hide([text], found, Terms(), (), ordinary).texts == [expected]
+    assert hide([text], found, Terms(), Source(), ordinary).texts == [expected]
 
 
 @pytest.mark.parametrize(
@@ -176,7 +178,7 @@ def test_a_found_name_needs_its_capital_only_if_it_is_an_ordinary_word() -> None
 )
 def test_a_release_frees_the_whole_name_and_no_other(terms: Terms, expected: str) -> None:
     found = dict.fromkeys(("Ida Marlowe", "Ida", "Marlowe", "Tom Marlowe"), "Person")
-    assert hide(["Ida Marlowe and Tom Marlowe"], found, terms, (), ordinary).texts == [expected]
+    assert hide(["Ida Marlowe and Tom Marlowe"], found, terms, Source(), ordinary).texts == [expected]
 
 
 @pytest.mark.parametrize(
@@ -191,13 +193,13 @@ def test_a_release_frees_the_whole_name_and_no_other(terms: Terms, expected: str
 )
 def test_a_release_uncovers_no_other_name_inside_it(text: str, released: str, expected: str) -> None:
     found = {"Give Kest Oil Ltd": "Party", "1 Kest Road": "Address", "$5": "Amount", "$5,000": "Amount"}
-    found |= with_short_forms([("Kest Oil Ltd", "Party")], ordinary)
-    assert hide([text], found, Terms(release=(released,)), (), ordinary).texts == [expected]
+    found |= ShortForms(ordinary).added_to([("Kest Oil Ltd", "Party")])
+    assert hide([text], found, Terms(release=(released,)), Source(), ordinary).texts == [expected]
 
 
 def test_only_the_rest_of_a_term_that_starts_in_published_text_is_hidden() -> None:
     hidden = hide(
-        ["Roe, Project\nHeron", "Jo"], {}, Terms(("Project Heron", "Roe", "Jo")), (), ordinary, [13]
+        ["Roe, Project\nHeron", "Jo"], {}, Terms(("Project Heron", "Roe", "Jo")), Source(), ordinary, [13]
     )
     assert (hidden.texts, hidden.matched) == (["Roe, Project\n[Name 1]", "[Name 2]"], {"Project Heron", "Jo"})
 
@@ -215,14 +217,14 @@ def test_overlapping_terms_are_refused_after_bounded_work_and_abandoned_work_sto
     gone.leaves_at = 1000
     for effort, error in (patient, RequestError), (gone, Abandoned):
         with pytest.raises(error):
-            hide(["-" * 100_000], {}, terms, (), ordinary, effort=effort)
+            hide(["-" * 100_000], {}, terms, Source(), ordinary, effort=effort)
     assert (patient.spent, gone.spent) == (200_001, 1000)
 
 
 def test_no_placeholder_stands_for_more_than_a_thousand_characters() -> None:
     """The models may repeat one thousands of times."""
     text = "q" + "-" * 64_000 + "z pays"
-    hidden = hide([text], {}, Terms(("qz",)), (), ordinary)
+    hidden = hide([text], {}, Terms(("qz",)), Source(), ordinary)
     assert max(len(mask.text) for mask in hidden.masks) <= 1000
     assert re.fullmatch(r"(\[Name [\d-]+\])+ pays", hidden.texts[0])
     assert Masking("", (), hidden.masks, Terms(), rule=RULE).reveal(hidden.texts[0]) == text

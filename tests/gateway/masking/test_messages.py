@@ -7,7 +7,8 @@ from enbanc.domain.masks import Terms
 from enbanc.domain.request import SessionRequest
 from enbanc.domain.turn import Turn
 from enbanc.gateway.masking.masker import Masker
-from enbanc.masking.match.hiding import hide
+from enbanc.gateway.masking.previews import Progress
+from enbanc.masking.match.hiding import Source, hide
 from tests.gateway.rig import Rig
 from tests.store.samples import request
 
@@ -17,9 +18,9 @@ pytestmark = pytest.mark.heavy
 async def masked(rig: Rig, messages: list[Turn]) -> list[str]:
     masker = Masker(rig.store)
     try:
-        found, _ = await masker.detect(request(messages=tuple(messages)), SessionRequest())
+        found, _ = await masker.detect(request(messages=tuple(messages)), SessionRequest(), Progress())
         texts = [message.content for message in messages]
-        return hide(texts, found, Terms(), (), await masker.detector.ordinary()).texts
+        return hide(texts, found, Terms(), Source(), await masker.detector.ordinary()).texts
     finally:
         masker.detector.close()
 

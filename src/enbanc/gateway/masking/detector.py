@@ -1,67 +1,65 @@
-"""Runs detection off the event loop, a passage at a time, so that no user waits for another's long text."""
+"""Runs detection off the event loop, a few passages at a time, so no user waits for another's long text."""
 
 import asyncio
 import hashlib
-import re
 import time
-from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Hashable, Sequence, Sized
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 import structlog
 
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.limits.metering import MeteredThreads
+from enbanc.gateway.masking.cache import Cache
 from enbanc.masking.detect import recogniser
-from enbanc.masking.detect.finding import find
-from enbanc.masking.detect.reading import Found
+from enbanc.masking.detect.excerpts import Readings
+from enbanc.masking.detect.finding import candidate_keys, find
+from enbanc.masking.detect.passages import passages
 from enbanc.masking.match.links import links
 from enbanc.masking.match.words import Ordinary
 
-_PASSAGE = re.compile(
-    r".{0,2000}?[^\n]{100}[a-z][.;]\n\n|.{1,2000}(?:\Z|(?<=[a-z]{4}[.;])\s)|(?P<cut>.{1000,2000}\s|.{2000})",
-    re.DOTALL,
-)
-"""Up to the end of a paragraph of prose, and at most 2,000 characters. Short lines stay together, since
-a signature block or an address may have a paragraph for each."""
-_OVERLAP = 200
-"""Characters that are read again after a cut inside a sentence, so that no name is read in halves only."""
+_Given = TypeVar("_Given")
+_Result = TypeVar("_Result", bound=Sized)
+_READ_WHOLE = 2000
+"""The model reads all of the passages that start in so many characters. The parties are named there."""
+_JOB = 4000
+"""Characters, from which passages make a job for a thread. Texts of one job have threads of their own."""
 _LOADING_S = 20.0
 _RETRY_S = 30
-_REMEMBERED = 20_000
-"""Passages. Only a digest and offsets are kept of each, so there is no text to erase."""
-
-
-def passages(text: str) -> Iterator[tuple[int, str]]:
-    """Each with its offset."""
-    at = 0
-    while passage := _PASSAGE.match(text, at):
-        yield at, passage[0]
-        at = passage.end()
-        if passage["cut"]:
-            at = max(text.rfind(" ", at - 2 * _OVERLAP, at - _OVERLAP) + 1, at - 2 * _OVERLAP)
 
 
 class Detector:
     def __init__(self) -> None:
-        self._threads = MeteredThreads(2, "detect")
-        self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._found: OrderedDict[bytes, list[Found]] = OrderedDict()
+        self.cache = Cache()
+        self._threads = {is_long: MeteredThreads(2, "detect") for is_long in (False, True)}
+        self._turns: WeakValueDictionary[tuple[str, bool], asyncio.Lock] = WeakValueDictionary()
         self._loading: asyncio.Future[recogniser.Recogniser] | None = None
         self._failed_at: float | None = None
 
-    async def terms(self, user: str, text: str, public: int = 0) -> dict[str, str]:
-        """The kind of each term that is found past the first `public` characters. Those are only context."""
-        model, terms = await self._model(), dict[str, str]()
-        named: dict[int, int] = {}
-        async with self._turns.setdefault(user, asyncio.Lock()):
-            for offset, passage in passages(text):
-                if offset + len(passage) > public:
-                    for start, end, kind in await self._find(user, passage, model):
-                        if offset + end > public:
-                            terms.setdefault(passage[start:end], kind)
-                            if kind != "Website":
-                                named[offset + start] = offset + end
+    async def terms(
+        self, user: str, text: str, public: int = 0, searched: Callable[[int], None] = lambda _: None
+    ) -> dict[str, str]:
+        """The kind of each term that is found past the first `public` characters. Those are only context.
+
+        `searched` is told of each further number of characters that are done.
+        """
+        model, terms, named = await self._model(), dict[str, str](), dict[int, int]()
+        cut, is_long = await asyncio.to_thread(_digested, text, public), len(text) - public > _JOB
+        async with self._turns.setdefault((user, is_long), asyncio.Lock()):
+            tasks = [(digest, passage, len(passage)) for _, passage, digest in cut]
+            keys = await self._each(user, is_long, tasks, lambda some: candidate_keys(some, model))
+            searches = []
+            for (offset, passage, digest), known in zip(cut, map(Readings().familiar, keys), strict=True):
+                familiar = None if offset < public + _READ_WHOLE else known
+                searches.append(((digest, hash(familiar)), (passage, familiar), len(passage)))
+            found = await self._each(user, is_long, searches, lambda some: find(some, model), searched)
+        for (offset, passage, _), own in zip(cut, found, strict=True):
+            for start, end, kind in own:
+                if offset + end > public:
+                    terms.setdefault(passage[start:end], kind)
+                    if kind != "Website":
+                        named[offset + start] = offset + end
         for start, end in await asyncio.to_thread(list, links(text, model.is_ordinary, named)):
             if end > public:
                 terms.setdefault(text[start:end], "Website")
@@ -71,18 +69,34 @@ class Detector:
         return (await self._model()).is_ordinary
 
     def close(self) -> None:
-        self._threads.shutdown(wait=False, cancel_futures=True)
+        for threads in self._threads.values():
+            threads.shutdown(wait=False, cancel_futures=True)
 
-    async def _find(self, user: str, passage: str, model: recogniser.Recogniser) -> list[Found]:
-        # The user is part of the key, or a quick answer would show that another had sent the same words.
-        key = hashlib.blake2b(f"{user}:{passage}".encode(), digest_size=16).digest()
-        if key not in self._found:
-            loop = asyncio.get_running_loop()
-            self._found[key] = await loop.run_in_executor(self._threads, find, passage, model)
-            if len(self._found) > _REMEMBERED:
-                self._found.popitem(last=False)
-        self._found.move_to_end(key)
-        return self._found[key]
+    async def _each(
+        self,
+        user: str,
+        is_long: bool,
+        tasks: Sequence[tuple[Hashable, _Given, int]],
+        work: Callable[[list[_Given]], list[_Result]],
+        done: Callable[[int], None] = lambda _: None,
+    ) -> list[_Result]:
+        """What `work` makes of each task, unless it is cached. A task has a key, and its text's length."""
+        results: dict[Hashable, _Result] = {}
+        job, length = dict[Hashable, _Given](), 0
+        for number, (key, given, characters) in enumerate(tasks, 1):
+            if (cached := self.cache.get(user, key)) is None:
+                job[key], length = given, length + characters
+            else:
+                results[key] = cached
+                done(characters)
+            if job and (length >= _JOB or number == len(tasks)):
+                made = await asyncio.wrap_future(self._threads[is_long].submit(work, [*job.values()]))
+                for each, result in zip(job, made, strict=True):
+                    results[each] = result
+                    self.cache.put(user, each, result, 100 * len(result))
+                done(length)
+                job, length = {}, 0
+        return [results[key] for key, _, _ in tasks]
 
     async def _model(self) -> recogniser.Recogniser:
         """Loaded when it is first needed. Without it a request is refused, never sent with names in it."""
@@ -101,3 +115,9 @@ class Detector:
                 structlog.get_logger().error("names cannot be masked", reason=str(error))
             message = "the gateway lacks the model that finds names; its log says why"
             raise ApiError(503, "masking_unavailable", message, "mask", retry_after=_RETRY_S) from None
+
+
+def _digested(text: str, public: int) -> list[tuple[int, str, bytes]]:
+    """The offset, words and digest of each passage that is not all public."""
+    own = ((offset, passage) for offset, passage in passages(text) if offset + len(passage) > public)
+    return [(offset, passage, hashlib.sha256(passage.encode()).digest()) for offset, passage in own]

@@ -1,15 +1,14 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
-import re
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import parts, precedent_at
-from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, AskedTerms, Mask, Masking, Terms
+from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, AskedTerms, Masking, Terms
 from enbanc.domain.published import shared_lines
 from enbanc.domain.request import Overlong, RequestError, SessionRequest
 from enbanc.domain.session import NewSession
@@ -17,10 +16,11 @@ from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
 from enbanc.gateway.masking.choices import Choices
 from enbanc.gateway.masking.detector import Detector
+from enbanc.gateway.masking.previews import Progress
 from enbanc.gateway.masking.sources import Sources, no_such_parent
-from enbanc.masking.match.hiding import OWN, Hidden, hide, kind_of
+from enbanc.masking.match.hiding import OWN, Hidden, Source, hide
 from enbanc.masking.match.matching import Effort
-from enbanc.masking.match.parties import with_short_forms
+from enbanc.masking.match.parties import ShortForms
 from enbanc.store import Damaged, Store
 from enbanc.store.tables.scopes import Change, Remembered, Scope, is_matter, matter_key, new_family
 
@@ -29,6 +29,8 @@ Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 _FORGOTTEN = ("Amount", OWN)
 """The kinds that a matter need not remember: an amount shows itself, and her own terms are choices."""
 _MOST_SCOPES = 1000
+_OPENING = 2000
+"""The characters by which the cache knows a prompt. A shorter one is not worth keeping."""
 
 
 @dataclass(eq=False)
@@ -46,6 +48,7 @@ class Context:
     """All those, as they last were."""
     saved: bool = False
     """Whether one of its sessions has been written. The others make no newer Hides."""
+    progress: Progress = field(default_factory=Progress)
 
     def scope(self, name: str) -> Scope:
         return self.read.scopes.get(name, Scope())
@@ -110,7 +113,9 @@ class Masker:
             raise no_such_parent()
         return list(dict.fromkeys(scope for session in sources.sessions for scope in found[session]))
 
-    async def detect(self, new: NewSession, request: SessionRequest) -> tuple[dict[str, str], list[int]]:
+    async def detect(
+        self, new: NewSession, request: SessionRequest, progress: Progress
+    ) -> tuple[dict[str, str], list[int]]:
         """The terms in its texts, and how many characters at the start of each are published."""
         if not isinstance(request.prompt, str):
             raise RequestError("this request must be masked, which token ids cannot be; send text", "mask")
@@ -118,9 +123,10 @@ class Masker:
         public = shared_lines(texts[at], await self._store.precedents.starting_like(texts[at]))
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
-        found = await self.detector.terms(new.user, first, public)
+        progress.searched, progress.length = public, len(first) + sum(map(len, others))
+        found = await self.detector.terms(new.user, first, public, progress.add)
         for part in others:
-            for term, kind in (await self.detector.terms(new.user, part)).items():
+            for term, kind in (await self.detector.terms(new.user, part, 0, progress.add)).items():
                 found.setdefault(term, kind)
         return found, [*[0] * at, public]
 
@@ -137,20 +143,23 @@ class Masker:
         sources, asked, saved = context.sources, context.asked, context.saved
         own, further = context.scope(context.own), {name: context.scope(name) for name in context.further}
         known = {term: kind for other in further.values() for term, kind in other.detected.items()}
+        texts, cache = _texts(new), self.detector.cache
+        opening = "".join(text[:_OPENING] for text in texts)[:_OPENING]
+        searched, offsets = cache.get(new.user, hash(opening)) or (None, None)
+        forms = ShortForms(ordinary, offsets)
 
         def work() -> tuple[Hidden, Terms, Change]:
             choices = context.released()
             choices.hide(map(str.strip, asked.hide), anew=not saved)
             terms = Terms(choices.hidden(), choices.terms(sources.chosen).release)
-            kinds = with_short_forms(
-                (known | detected[0] | dict(own.detected) | sources.found).items(), ordinary
-            )
-            hidden = hide(_texts(new), kinds, terms, sources.masks, ordinary, detected[1], effort)
+            kinds = forms.added_to(detected[0].items(), (known | dict(own.detected)).items())
+            source = Source(sources.masks, forms.added_to((), sources.found.items()), sources.sent)
+            hidden = hide(texts, kinds, terms, source, ordinary, detected[1], effort, searched)
             # Of further scopes, it takes the choices that its sources had, and the Hides that its text has.
             terms, found = choices.terms(sources.chosen | set(map(term_key, hidden.matched))), {}
             if is_matter(context.own):
                 choices.hide(terms.hide, anew=False)
-                names = with_short_forms(_to_remember(hidden.masks, detected[0]), ordinary)
+                names = _to_remember({**source.found, **kinds}, hidden.occurring, detected[0], forms)
                 found = {term: kind for term, kind in names.items() if term not in own.detected}
             revisions, changed = {name: each.revision for name, each in further.items()}, choices.changed()
             if is_matter(context.own) or own.revision or changed:
@@ -161,6 +170,9 @@ class Masker:
             hidden, terms, change = await asyncio.to_thread(work)
         finally:
             effort.abandoned = True
+        if len(opening) == _OPENING:
+            size = hidden.searched.size + 300 * len(forms.offsets)
+            cache.put(new.user, hash(opening), (hidden.searched, forms.offsets), size)
         turns = zip(new.messages, hidden.texts, strict=False)
         messages = tuple(Turn(message.role, text) for message, text in turns)
         prompt = "" if messages else hidden.texts[0]
@@ -178,15 +190,16 @@ class Masker:
         return Masked(new, change)
 
 
-def _to_remember(masks: Iterable[Mask], detected: dict[str, str]) -> Iterator[tuple[str, str]]:
-    """Each with its kind, and any name that a link took from the lines below it."""
-    for mask in masks:
-        own = kind_of(mask.placeholder)
-        lines = mask.text.split()[1:] if own == "Website" else []
-        taken = [*lines, *re.findall(r"\w+", " ".join(lines))]
-        for term, kind in (mask.text, own), *((word, detected[word]) for word in taken if word in detected):
-            if kind not in _FORGOTTEN and len(term) <= LONGEST_TERM:
-                yield term, kind
+def _to_remember(
+    kinds: dict[str, str], occurring: set[str], detected: dict[str, str], forms: ShortForms
+) -> dict[str, str]:
+    """The terms that hid something, and their short forms.
+
+    The spellings that they hid would be new terms, which might hide more of the same text the next time.
+    """
+    kept = occurring.union(*(forms.of(term, detected.get(term, kinds[term])) for term in occurring))
+    short = (term for term in kinds if term in kept and len(term) <= LONGEST_TERM)
+    return {term: kinds[term] for term in short if kinds[term] not in _FORGOTTEN}
 
 
 def _texts(new: NewSession) -> list[str]:

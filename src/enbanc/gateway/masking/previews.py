@@ -19,6 +19,16 @@ class Preview(Masking, frozen=True, kw_only=True):
     version: int
 
 
+class Progress(msgspec.Struct):
+    """The characters of a prompt that have been searched for names."""
+
+    searched: int = 0
+    length: int = 0
+
+    def add(self, characters: int) -> None:
+        self.searched = min(self.searched + characters, self.length)  # Passages may overlap.
+
+
 def of(new: NewSession, version: int) -> Preview:
     assert new.masking
     return Preview(**msgspec.structs.asdict(new.masking), preview=_digest(new), version=version)

@@ -9,7 +9,7 @@ from enbanc.domain.session import Transcript
 from enbanc.domain.spelling import term_key
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.masking import choices
-from enbanc.masking.match.hiding import kind_of
+from enbanc.masking.match.placeholders import kind_of
 
 _MOST_MATTERS = 20
 _WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({LABEL.pattern})\]?\w{{0,40}}){{1,4}}")
@@ -22,6 +22,8 @@ class Sources:
     masked: bool = False
     masks: tuple[Mask, ...] = ()
     """Of the first that is masked. The new session keeps those placeholders."""
+    sent: tuple[str, ...] = ()
+    """Its texts as the firms got them, unless another is masked too and may have hidden more."""
     found: dict[str, str] = field(default_factory=dict)
     """The kind of each term that any of them hid."""
     chosen: set[str] = field(default_factory=set)
@@ -34,6 +36,8 @@ class Sources:
         self.sessions.append(session.id)
         self.matters |= {session.matter} - {""}
         if masking := session.masking:
+            sent = tuple(turn.content for turn in masking.messages) or (masking.prompt,)
+            self.sent = () if self.masked else sent
             if not self.masked:
                 self.masked, self.masks = True, masking.masks
             self.chosen.update(map(term_key, (*masking.terms.hide, *masking.terms.release)))

@@ -115,7 +115,14 @@ GROUPS: dict[str, list[Operation]] = {
             query=_PROMPT,
         ),
         Operation(f"DELETE {_SESSION}", "Erase a session for good.", views.Deleted),
-        Operation("POST /v1/masks", "See what the firms would get of a prompt.", Preview, SessionRequest),
+        Operation(
+            "POST /v1/masks",
+            "See what the firms would get of a prompt. If you accept events and it takes a while, they are "
+            "progress {searched, length}, and then preview or error.",
+            Preview,
+            SessionRequest,
+            media=_EVENTS,
+        ),
         Operation("POST /v1/documents/text", "Read a Word file, sent as the body.", DocumentText),
         Operation("GET /v1/matters", "List the labels that you have used.", views.Matters),
         Operation("GET /v1/me", "See who you are, who receives your prompts, and the limits.", views.Me),

@@ -14,6 +14,7 @@ from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import GATEWAY, ID, Gateway, asking, body, caller, query_text, whole_number
 from enbanc.gateway.http import sse
 from enbanc.gateway.http.replies import reply
+from enbanc.gateway.masking import progress
 from enbanc.gateway.reading import retention
 from enbanc.gateway.reading.events import Event, Heartbeat
 from enbanc.gateway.routes import views
@@ -55,12 +56,13 @@ async def _create(request: web.Request, kind: type[SessionRequest], **fixed: obj
 
 
 @routes.post("/v1/masks")
-async def masks(request: web.Request) -> web.Response:
+async def masks(request: web.Request) -> web.StreamResponse:
     await caller(request)
     asked = await body(request, SessionRequest)
     async with asking(request) as asker:
         masked = replace(asked, mask=asked.mask or True, preview=None)
-        return reply(await request.app[GATEWAY].intake.preview(asker.user, masked))
+        preview = partial(request.app[GATEWAY].intake.preview, asker.user, masked)
+        return await progress.answer(request, preview)
 
 
 @routes.get("/v1/sessions")
@@ -118,6 +120,7 @@ async def delete(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     session = await gateway.sessions.get(user, request.match_info["id"])
     await outwait(lambda: gateway.sessions.delete(session.id), gateway.config.store_wait_s)
+    gateway.intake.forget(user.id)
     return reply(views.Deleted(session.id))
 
 

@@ -111,12 +111,19 @@ class Intake:
         """Starts them all on one roster, or leaves none behind."""
         return [session for session, _ in await self._start(asker, ask)]
 
-    async def preview(self, user: User, request: SessionRequest) -> previews.Preview:
+    async def preview(
+        self, user: User, request: SessionRequest, progress: previews.Progress
+    ) -> previews.Preview:
         """The masking of the session that a request with a `mask` would start."""
         context = await self._drafts.context(user, request)
         assert context
+        context.progress = progress
         draft = await self._drafts.draw_up(user, dated(request), await self._catalog.current(), context)
         return previews.of((await draft.finish())[0], context.read.version)
+
+    def forget(self, user: str) -> None:
+        """Drops what is cached of her texts."""
+        self._drafts.masker.detector.cache.forget(user)
 
     def abandon(self, cancel: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Cancel sessions soon, whatever becomes of the request that asks."""

@@ -99,7 +99,7 @@ class Drafts:
                 raise await self._tokenizing.run(user.id, len(error.prompt), count) from None
 
         new = await advising(tokenize(request, context is not None))
-        detected = context and await self.masker.detect(new, request)
+        detected = context and await self.masker.detect(new, request, context.progress)
         last: Finished = new, None
 
         async def finish() -> Finished:

@@ -1,14 +1,15 @@
-"""Scores masking on labelled passages: `python -m enbanc.lab.study.masking FILE [--show]`.
+"""Scores masking on labelled passages: `python -m enbanc.lab.study.masking FILE [--show] [--after TEXT]`.
 
 Each line is `{"text": ..., "spans": [{"text": ..., "kind": ...}]}`, and is masked alone. Every occurrence of
 a span's text is a mention. It counts as hidden only if none of its words is readable, titles and "the" aside.
 If names also have a `party`, the passage is intact when all else arrives and each party has one number.
+With `--after`, each is searched as the end of that long text file, of which the model reads only excerpts.
 """
 
+import argparse
 import asyncio
 import json
 import re
-import sys
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -16,8 +17,9 @@ from typing import Any
 
 from enbanc.domain.masks import Mask, Terms
 from enbanc.gateway.masking.detector import Detector
-from enbanc.masking.match.hiding import hide, kind_of
-from enbanc.masking.match.parties import with_short_forms
+from enbanc.masking.match.hiding import Source, hide
+from enbanc.masking.match.parties import ShortForms
+from enbanc.masking.match.placeholders import kind_of
 from enbanc.masking.match.words import HONORIFICS
 
 _WORD = re.compile(r"[^\W_]+")
@@ -27,14 +29,16 @@ _Mentions = dict[tuple[int, int], dict[str, str]]
 """Each one's span, by its start and end."""
 
 
-async def score(passages: list[dict[str, Any]], *, show: bool = False) -> dict[str, tuple[int, int]]:
+async def score(
+    passages: list[dict[str, Any]], *, show: bool = False, after: str = ""
+) -> dict[str, tuple[int, int]]:
     """How many are hidden, and of how many: mentions of each kind, and other words. Also intact passages."""
     detector, hidden, total = Detector(), Counter[str](), Counter[str]()
     ordinary = await detector.ordinary()
     for passage in passages:
         text = passage["text"]
-        found = with_short_forms((await detector.terms("", text)).items(), ordinary)
-        [masked], masks, _ = hide([text], found, Terms(), (), ordinary)
+        found = ShortForms(ordinary).added_to((await detector.terms("", after + text)).items())
+        [masked], masks, *_ = hide([text], found, Terms(), Source(), ordinary)
         covers = _covers(masked, masks)
         mentions = _mentions(text, passage["spans"])
         if any("party" in span for span in passage["spans"]):
@@ -104,7 +108,13 @@ def _counted(text: str, mentions: _Mentions, covers: list[str]) -> Iterator[tupl
 
 
 if __name__ == "__main__":
-    lines = Path(sys.argv[1]).read_text(encoding="utf-8").split("\n")
-    scores = asyncio.run(score([json.loads(line) for line in lines if line], show="--show" in sys.argv))
+    parser = argparse.ArgumentParser()
+    parser.add_argument("file", type=Path)
+    parser.add_argument("--show", action="store_true")
+    parser.add_argument("--after", type=Path)
+    asked = parser.parse_args()
+    lines = asked.file.read_text(encoding="utf-8").split("\n")
+    before = asked.after.read_text(encoding="utf-8").rstrip() + "\n\n" if asked.after else ""
+    scores = asyncio.run(score([json.loads(line) for line in lines if line], show=asked.show, after=before))
     for counted, (part, whole) in scores.items():
         print(f"{counted:30} {part:5} of {whole:5} {part / whole:6.1%}")

@@ -4,8 +4,17 @@ import itertools
 import re
 from collections.abc import Iterator
 
-from enbanc.masking.detect.reading import Found, Reading, is_generic
-from enbanc.masking.match.words import CALENDAR, GRAMMAR, HONORIFICS, PUBLIC, ROLES, is_among, listed
+from enbanc.masking.detect.reading import Found, Reading
+from enbanc.masking.match.words import (
+    CALENDAR,
+    GRAMMAR,
+    HONORIFICS,
+    PUBLIC,
+    ROLES,
+    is_among,
+    is_generic,
+    listed,
+)
 
 _NAME = r"(?:[A-Z][\w'-]{0,30}\.?|\d{1,3}(?:st|nd|rd|th))"
 _HOUSE = r"(?:\d{1,6}[A-Za-z]?|One|Two|Three|Four|Five|Six|Seven|Eight|Nine|Ten)"

@@ -1,29 +1,43 @@
 """Finds the parties, people, addresses, numbers, emails and amounts in a passage."""
 
 import re
+from collections.abc import Container, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
-from enbanc.domain.spelling import plain
+from enbanc.domain.spelling import View, plain
 from enbanc.masking.detect.addresses import addresses
+from enbanc.masking.detect.excerpts import candidates
 from enbanc.masking.detect.names import names
 from enbanc.masking.detect.numbers import numbers
 from enbanc.masking.detect.patterns import DETAILS, EMAIL
-from enbanc.masking.detect.reading import Found, Reading
+from enbanc.masking.detect.reading import Found, Reading, tokens_of
 from enbanc.masking.detect.recogniser import Recogniser
 
 _ENDNOTE_MARK = re.compile(r"[ⁱᵛˣ]{1,8}(?!\w)")
 """As Word numbers them. It is no part of the name before it."""
+_CORES = 2
 _MOST_GROWTH = 4
 """A few ligatures are whole phrases. They are no names, and would make a passage 18 times as long."""
 
 
-def find(passage: str, model: Recogniser) -> list[Found]:
-    """One occurrence of a term is enough: the others are found by their spelling.
+def candidate_keys(passages: Iterable[str], model: Recogniser) -> list[tuple[int, ...]]:
+    tokens = (tokens_of(_view(passage).text) for passage in passages)
+    return [tuple({each.key for each in candidates(own, model.is_ordinary)}) for own in tokens]
 
-    What has the surest shape goes first, and later kinds do not grow over it.
+
+def find(passages: Sequence[tuple[str, Container[int] | None]], model: Recogniser) -> list[list[Found]]:
+    """Each passage comes with its familiar candidates, or with None if the model is to read all of it.
+
+    One occurrence of a term is enough: the others are found by their spelling.
     """
-    swelling = {ord(each): "\ufffd" for each in set(passage) if len(plain(each).text) > _MOST_GROWTH}
-    view = plain(_ENDNOTE_MARK.sub(lambda mark: "^" * len(mark[0]), passage.translate(swelling)))
-    reading = Reading(view.text, model)
+    views = [_view(passage) for passage, _ in passages]
+    with ThreadPoolExecutor(_CORES, "recognise") as cores:
+        readings = cores.map(lambda view, passage: Reading(view.text, model, passage[1]), views, passages)
+        return list(map(_found, views, readings))
+
+
+def _found(view: View, reading: Reading) -> list[Found]:
+    """What has the surest shape goes first, and later kinds do not grow over it."""
     found = reading.take((*each.span(), "Email") for each in EMAIL.finditer(reading.text))
     found += reading.take(
         (*each.span(), kind) for kind, pattern in DETAILS.items() for each in pattern.finditer(reading.flat)
@@ -32,3 +46,9 @@ def find(passage: str, model: Recogniser) -> list[Found]:
     found += reading.take(numbers(reading))
     found += [name.found for name in names(reading)]
     return [(*view.original(start, end), kind) for start, end, kind in found]
+
+
+def _view(passage: str) -> View:
+    rare = (each for each in set(passage) if not each.isascii())
+    swelling = {ord(each): "\ufffd" for each in rare if len(plain(each).text) > _MOST_GROWTH}
+    return plain(_ENDNOTE_MARK.sub(lambda mark: "^" * len(mark[0]), passage.translate(swelling)))

@@ -9,18 +9,28 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from enbanc.masking.detect.reading import Found, Reading, Word, is_abstract, is_common, is_generic
+from enbanc.masking.detect.reading import Found, Reading, Word, is_abstract, is_common
+from enbanc.masking.detect.recogniser import UNREAD
 from enbanc.masking.detect.runs import FORMS, PARTICLE, Run, runs
 from enbanc.masking.detect.sentences import (
     DRAFTING,
     ends_a_phrase,
-    ends_a_sentence,
     has_a_verb_next,
     is_bare_command,
     is_command,
+    keeps_its_stop,
     opens_a_sentence,
 )
-from enbanc.masking.match.words import BODIES, CALENDAR, DETERMINERS, GRAMMAR, HONORIFICS, ROLES, listed
+from enbanc.masking.match.words import (
+    BODIES,
+    CALENDAR,
+    DETERMINERS,
+    GRAMMAR,
+    HONORIFICS,
+    ROLES,
+    is_generic,
+    listed,
+)
 
 _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
 """The model's chance from which an unusual word counts as a name, an ordinary one does, and an ordinary
@@ -36,7 +46,6 @@ _BUILDING = re.compile(
 )
 _NO_FORM = re.compile(r"(?i)(?<=limited) (?:liab|partner|warrant|to\b)")
 """What shows "Limited" to be an adjective."""
-_NEEDS_ITS_STOP = re.compile(r"(?i)(?:\b(?:inc|corp|co)|\.\w)\.\Z")
 _PERSON_BEFORE = re.compile(
     r"(?:/s/|\bI,|_{3}|(?i:\b(?:name|by|per|attn|attention|fao|witness|signed|signature|signatory|contact|to"
     r"|from|cc|present|director|secretary|tenant|lessor|lessee|landlord|guarantor|employee|buyer|seller|payee"
@@ -95,8 +104,7 @@ def names(reading: Reading) -> Iterator[Name]:
         lead = _words_before_name(reading, own, end)
         run, own = run[lead:], own[lead:]
         if form and not _NO_FORM.match(text, end):
-            if text[end - 1] == "." and ends_a_sentence(reading.text, end):
-                end -= not _NEEDS_ITS_STOP.search(form[0])
+            end -= text[end - 1] == "." and not keeps_its_stop(reading.text, form.start(), end)
             if _is_company(reading, own):
                 yield Name((run[0].start, end, "Party"), sure=True)
         elif judged := _judged(reading, run := _trimmed(reading, run)):
@@ -224,8 +232,12 @@ def _may_be_defined(reading: Reading, run: Run) -> bool:
 def _is_named(reading: Reading, word: Word, run: Run) -> bool:
     """By the model alone. Blue River is a name, but "the Steering Wheel" is a defined term."""
     chance, kind = word.guess
-    if kind != "PER" and is_abstract(word.text) and (len(run) == 1 or kind != "ORG"):
+    if word.guess == UNREAD:  # It was judged where the model read it.
         return False
+    if kind != "PER" and is_abstract(word.text) and (len(run) == 1 or kind != "ORG"):
+        # An English word in -ing has a verb that is known, and Xiuying has none.
+        is_english = is_common(word.text) or reading.model.is_ordinary(word.text)
+        return chance >= _SURE and word.text.lower().endswith("ing") and not is_english
     # In mid-sentence and with no article, a capital marks a name whatever the model says.
     alone = not any(is_generic(each.text) for each in run) and word.text.istitle()
     if (

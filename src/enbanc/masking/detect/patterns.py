@@ -34,6 +34,10 @@ LINK_START = rf"\b(?:(?i:[a-z]{{2,10}}://|www\.)|{_SITE}(?:[/?#]|:(?=\d)))"
 LINK = re.compile(LINK_START + LINK_PIECE)
 CUT_LINK_START = rf"{LINK_START}|\b(?:(?i:https?:/?)|{_SITE})(?=[^\S\n]*{_WRAP}[^\S\n]*/)"
 """What may be all of a link that its first line has."""
+LINK_SIGN = re.compile(
+    rf"[.:](?:/|(?i:(?<=www.)|(?<=http.)|(?<=https.)|(?<=\.)(?:{_ENDINGS})))" r"[^\s<>\"”]*+[\s>]*+/?"
+)
+"""From a sign that each link has, and that is quick to find, to the end of what can show it to be one."""
 DETAILS = {
     "Website": re.compile(rf"{LINK.pattern}|\b{_SITE}"),
     "Amount": re.compile(

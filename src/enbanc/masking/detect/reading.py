@@ -2,12 +2,13 @@
 
 import bisect
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
+from enbanc.masking.detect.excerpts import Tokens, excerpts
 from enbanc.masking.detect.recogniser import Guess, Recogniser
 from enbanc.masking.match.dictionary import lemmas
-from enbanc.masking.match.words import GENERIC, GRAMMAR, HONORIFICS, PLACES, PUBLIC, ROLES, is_among
+from enbanc.masking.match.words import GRAMMAR, HONORIFICS, PLACES, PUBLIC, is_among, is_generic
 
 Found = tuple[int, int, str]
 """Start, end and kind."""
@@ -35,13 +36,16 @@ class Word(NamedTuple):
 
 
 class Reading:
-    """`text` is plain: see `spelling.py`. `flat` is the same with spaces for line breaks and tabs."""
+    """`text` is plain: see `spelling.py`. `flat` is the same with spaces for line breaks and tabs.
 
-    def __init__(self, text: str, model: Recogniser) -> None:
+    The model reads all of it, or given the `familiar` candidates, only excerpts around the others.
+    """
+
+    def __init__(self, text: str, model: Recogniser, familiar: Container[int] | None = None) -> None:
         self.text, self.model = text, model
         self.flat = text.replace("\n", " ").replace("\t", " ")
         self._kinds = [""] * len(text)
-        self.words = list(self._words()) if WORD.search(text) else []
+        self.words = list(self._words(familiar)) if WORD.search(text) else []
         self._starts = [word.start for word in self.words]
 
     def take(self, found: Iterable[Found]) -> list[Found]:
@@ -82,16 +86,19 @@ class Reading:
         is_town = known and word.guess.kind == "LOC" and word.guess.chance > 0.5
         return word.text.lower() in PLACES or (is_town and bool(_WHERE.search(self.before(word.start))))
 
-    def _words(self) -> Iterator[Word]:
+    def _words(self, familiar: Container[int] | None) -> Iterator[Word]:
         text = self.text
         shouted = {at for found in _SHOUTING.finditer(text) for at in range(*found.span())}
-        tokens = [token for token in _TOKEN.finditer(text) if not self._is_wrap(token)]
+        tokens = tokens_of(text)
+        read = (
+            [range(len(tokens))] if familiar is None else excerpts(tokens, self.model.is_ordinary, familiar)
+        )
         shown = [
             self._calmed(token[0]) if token.start() in shouted else token[1] or token[0].strip() or ","
             for token in tokens
         ]
         end = 0
-        for token, guess in zip(tokens, self.model.guess(shown), strict=True):
+        for token, guess in zip(tokens, self.model.guess(shown, read), strict=True):
             if token[0][0].isalnum():
                 yield Word(
                     token[0], *token.span(), text[end : token.start()], guess, token.start() in shouted
@@ -104,20 +111,21 @@ class Reading:
             return word.lower()
         return word if is_among(word, PUBLIC) else word.capitalize()
 
-    def _is_wrap(self, token: re.Match[str]) -> bool:
-        """Any other line break parts two items of a block, and the model is shown a comma for it."""
-        at = token.start()
-        return token[0].isspace() and (not self.text[at - 1 : at].isalnum() or is_wrap(self.text, at))
+
+def tokens_of(text: str) -> Tokens:
+    """Its words and signs, and the line breaks that part a block's items. The model gets those as commas."""
+    return [
+        token
+        for token in _TOKEN.finditer(text)
+        if not token[0].isspace()
+        or (text[(at := token.start()) - 1 : at].isalnum() and not is_wrap(text, at))
+    ]
 
 
 def is_wrap(text: str, at: int) -> bool:
     """Whether the character there is a line break within a sentence, as text from a PDF has."""
     line = text[text.rfind("\n", 0, at) + 1 : at]
     return text[at] == "\n" and len(line) > 50 and sum(map(str.islower, line.split())) > 3
-
-
-def is_generic(word: str) -> bool:
-    return word.lower() in GRAMMAR or any(is_among(word, words) for words in (GENERIC, ROLES, PUBLIC))
 
 
 def is_common(word: str) -> bool:

@@ -2,7 +2,6 @@
 
 import functools
 import importlib
-import itertools
 import json
 import subprocess
 import sys
@@ -11,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from enbanc.files import build_once
 from enbanc.jit import cache_home
@@ -23,6 +23,7 @@ _KINDS = ("MISC", "PER", "ORG", "LOC")
 """After "no name", the model has two classes for each: a name's first word, and a later one."""
 _WINDOW, _OVERLAP = 128, 16
 """Tokens. The model learned from single sentences, and misses more in longer text."""
+_CORES = 4
 _FETCH_S = 1800
 _EXTRA = ("ctranslate2", "lemminflect", "phonenumbers", "stdnum")
 
@@ -38,6 +39,9 @@ class Guess(NamedTuple):
     kind: str
 
 
+UNREAD = Guess(0.0, "")
+
+
 class Recogniser:
     def __init__(self, folder: Path) -> None:
         import ctranslate2
@@ -47,7 +51,7 @@ class Recogniser:
         self._tokenizer.no_truncation()
         self._ends = [self._tokenizer.token_to_id(token) for token in ("[CLS]", "[SEP]")]
         json.loads((folder / "config.json").read_bytes())  # Without it, CTranslate2 would take defaults.
-        self._encoder = ctranslate2.Encoder(str(folder), inter_threads=2, intra_threads=1)
+        self._encoder = ctranslate2.Encoder(str(folder), inter_threads=_CORES, intra_threads=1)
         with np.load(folder / HEAD) as head:
             self._weight, self._bias = head["weight"], head["bias"]
 
@@ -57,22 +61,41 @@ class Recogniser:
 
     def is_ordinary(self, word: str) -> bool:
         """Whether it is a number, or also a word in lower case."""
-        return word.isdigit() or any(
-            stem in ROLES or stem in GENERIC or self.knows(stem) for stem in stems(word)
-        )
+        if word.isdigit() or self.knows(word.lower()):
+            return True
+        return any(stem in ROLES or stem in GENERIC or self.knows(stem) for stem in stems(word))
 
-    def guess(self, words: Sequence[str]) -> list[Guess]:
-        pieces = [self._tokenizer.encode(word, add_special_tokens=False).ids for word in words]
-        ids, (first, last) = [piece for word in pieces for piece in word], self._ends
+    def guess(self, words: Sequence[str], excerpts: Sequence[range]) -> list[Guess]:
+        """Each excerpt is read alone, and the other words are `UNREAD`."""
+        ids, starts, windows = list[int](), dict[int, int](), list[slice]()
+        for excerpt in excerpts:
+            begun = len(ids)
+            for at in excerpt:
+                starts[at] = len(ids)  # Only a word's first piece was trained.
+                ids += self._tokenizer.encode(words[at], add_special_tokens=False).ids
+            steps = range(begun, max(begun + 1, len(ids) - _OVERLAP), _WINDOW - _OVERLAP)
+            windows += [slice(start, min(start + _WINDOW, len(ids))) for start in steps]
         chances = np.zeros((len(ids) + 1, len(_KINDS)))
-        for start in range(0, max(1, len(ids) - _OVERLAP), _WINDOW - _OVERLAP):
-            output = self._encoder.forward_batch([[first, *ids[start : start + _WINDOW], last]])
-            odds = np.exp(np.array(output.last_hidden_state)[0, 1:-1] @ self._weight.T + self._bias)
-            window = chances[start : start + len(odds)]
-            np.maximum(window, (odds[:, 1::2] + odds[:, 2::2]) / odds.sum(1, keepdims=True), out=window)
-        # Only a word's first piece was trained.
-        starts = itertools.accumulate(map(len, pieces[:-1]), initial=0)
-        return [Guess(float(chances[at].sum()), _KINDS[chances[at].argmax()]) for at in starts]
+        windows.sort(key=lambda each: each.start - each.stop)
+        while windows:
+            # A batch is padded to its longest, and gains nothing from more tokens than a whole window has.
+            count = (_WINDOW + 2) // (windows[0].stop - windows[0].start + 2)
+            batch, windows = windows[:count], windows[count:]
+            for window, output in zip(batch, self._forward([ids[each] for each in batch]), strict=True):
+                np.maximum(chances[window], output, out=chances[window])
+        guesses = [UNREAD] * len(words)
+        for at, start in starts.items():
+            guesses[at] = Guess(float(chances[start].sum()), _KINDS[chances[start].argmax()])
+        return guesses
+
+    def _forward(self, batch: list[list[int]]) -> list[NDArray[np.float32]]:
+        """For each piece of each window, the chance of each kind."""
+        first, last = self._ends
+        output, chances = self._encoder.forward_batch([[first, *ids, last] for ids in batch]), []
+        for ids, states in zip(batch, np.array(output.last_hidden_state), strict=True):
+            odds = np.exp(states[1 : 1 + len(ids)] @ self._weight.T + self._bias)
+            chances.append((odds[:, 1::2] + odds[:, 2::2]) / odds.sum(1, keepdims=True))
+        return chances
 
 
 @functools.cache

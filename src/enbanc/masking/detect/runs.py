@@ -3,8 +3,17 @@
 import re
 from collections.abc import Iterator, Sequence
 
-from enbanc.masking.detect.reading import Reading, Word, is_common, is_generic, is_wrap
-from enbanc.masking.match.words import BODIES, CALENDAR, DETERMINERS, GRAMMAR, HONORIFICS, ROLES, is_among
+from enbanc.masking.detect.reading import Reading, Word, is_common, is_wrap
+from enbanc.masking.match.words import (
+    BODIES,
+    CALENDAR,
+    DETERMINERS,
+    GRAMMAR,
+    HONORIFICS,
+    ROLES,
+    is_among,
+    is_generic,
+)
 
 Run = Sequence[Word]
 

@@ -12,6 +12,7 @@ from enbanc.masking.match.words import GRAMMAR, listed
 
 _OPENING = re.compile(r"(?:\A|[.;?!:)]\s|\n)[-*•\"\s]*\Z")
 _NEXT_SENTENCE = re.compile(r"[\"”’')]*+(?:\s*+\Z|\s++(?:[A-Z][a-z ]|\d++\.)|[^\S\n]*+\n\s*+[^a-z(])")
+_NEEDS_ITS_STOP = re.compile(r"(?i)(?:\b(?:inc|corp|co)|\.[a-z])\.\Z")
 _AUXILIARIES = listed(
     "are can cannot could did do does had has have hereby is may might must shall should was were will would"
 )
@@ -50,6 +51,11 @@ def opens_a_sentence(reading: Reading, word: Word) -> bool:
 def ends_a_sentence(text: str, end: int) -> bool:
     """Whether the full stop before that place may end one."""
     return bool(_NEXT_SENTENCE.match(text, end))
+
+
+def keeps_its_stop(text: str, start: int, end: int) -> bool:
+    """Whether the full stop that a legal form there ends in is its own, and not only the sentence's."""
+    return bool(_NEEDS_ITS_STOP.search(text, start, end)) or not ends_a_sentence(text, end)
 
 
 def ends_a_phrase(reading: Reading, last: Word) -> bool:

@@ -1,16 +1,18 @@
 """Replaces every occurrence of some terms with placeholders."""
 
+import heapq
 import itertools
-from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from enbanc.domain.masks import LABEL, LONGEST_MASK, MAX_MASKS, Mask, Terms
-from enbanc.domain.request import RequestError
+from enbanc.domain.masks import CONTEXT, LABEL, LONGEST_MASK, Mask, Terms, is_revealed
 from enbanc.domain.spelling import label_key, term_key
 from enbanc.masking.detect.sentences import ends_a_sentence
-from enbanc.masking.match.matching import Effort, Haystack, Term
-from enbanc.masking.match.parties import full_names, short_forms
+from enbanc.masking.match.matching import Effort, Term
+from enbanc.masking.match.parties import ShortForms
+from enbanc.masking.match.placeholders import Placeholders, kind_of
+from enbanc.masking.match.searching import Search, Searched
 from enbanc.masking.match.words import Ordinary
 
 OWN = "Name"
@@ -18,6 +20,8 @@ OWN = "Name"
 
 _Span = tuple[int, int, str]
 """Start, end and kind."""
+_PLACEHOLDER = re.compile(rf"\[{LABEL.pattern}\]")
+_STEP = 1024
 
 
 class Hidden(NamedTuple):
@@ -25,93 +29,133 @@ class Hidden(NamedTuple):
     masks: tuple[Mask, ...]
     matched: set[str]
     """The user's own terms that hid something."""
+    occurring: set[str]
+    """The other terms that did."""
+    searched: Searched
+
+
+class Source(NamedTuple):
+    """Of the sessions whose words a prompt has."""
+
+    masks: Sequence[Mask] = ()
+    """The placeholders to keep."""
+    found: Mapping[str, str] = {}
+    """The kinds of more terms to hide."""
+    sent: Sequence[str] = ()
+    """What the firms got, with those masks. As far as the prompt repeats it, these terms hide no more."""
 
 
 def hide(
     texts: Sequence[str],
     found: Mapping[str, str],
     terms: Terms,
-    inherited: Sequence[Mask],
+    source: Source,
     ordinary: Ordinary,
     public: Sequence[int] = (),
     effort: Effort | None = None,
+    earlier: Searched | None = None,
 ) -> Hidden:
     """`found` gives each detected term's kind. The first `public[n]` characters of text n stay as they are.
 
-    Each spelling has a placeholder of its own, and none is one that the prompt held already. So revealing
-    the masked texts gives back `texts` exactly.
+    Each spelling has a placeholder of its own, and none is one that the prompt is left to hold. So revealing
+    the masked texts gives back `texts` exactly. What was searched `earlier` saves time, and changes nothing.
     """
-    # The models may write the prompt's own label back with a plain space and a capital.
-    readings = [*texts, *(label_key(text).title() for text in texts)]
-    taken = {_label(label) for text in readings for label in LABEL.findall(text)}
-    placeholders = {
-        mask.text: mask.placeholder for mask in inherited if _label(mask.placeholder) not in taken
-    }
-    kinds = {**found, **{mask.text: kind_of(mask.placeholder) for mask in inherited}}
-    haystack = Haystack(texts, ordinary, effort or Effort())
+    search = Search(texts, ordinary, effort or Effort(), earlier)
     starts = [*public, *[0] * (len(texts) - len(public))]
-    spans, matched = _spans(haystack, kinds, terms, starts, ordinary)
-    spellings = {text[a:b]: kind for text, own in zip(texts, spans, strict=True) for a, b, kind in own}
-    _name(spellings, placeholders, taken)
-    # The models may write any placeholder, and one that is not in this prompt must not become a name.
-    shown = {_label(placeholders[text]) for text in spellings}
-    placeholders = {text: each for text, each in placeholders.items() if _label(each) in shown}
-    if len(placeholders) > MAX_MASKS:
-        raise RequestError(f"the prompt needs over {MAX_MASKS:,} placeholders", "mask")
-    masked = []
-    for text, own in zip(texts, spans, strict=True):
-        parts, at = [], 0
-        for start, end, _ in own:
-            stop = text[end - 1] == "." and (text.startswith(".", end) or ends_a_sentence(text, end))
-            parts += [text[at:start], placeholders[text[start:end]], "." * stop]
-            at = end
-        masked.append("".join([*parts, text[at:]]))
-    masks = tuple(Mask(label, text, text.endswith(".")) for text, label in placeholders.items())
-    return Hidden(masked, masks, matched)
+    spans, matched, occurring = _spans(search, found, terms, source, starts, ordinary)
+    labels: list[list[_Span]] = [[] for _ in texts]
+    placeholders, released = (
+        Placeholders(source.masks, search.earlier.traits),
+        set(map(term_key, terms.release)),
+    )
+    for _, number, start, end in search.labels():
+        if start < starts[number] or (released and term_key(texts[number][start:end]) in released):
+            placeholders.leave_out(_readings(texts[number], start, end))
+        else:
+            labels[number].append((start, end, ""))
+    masked = [
+        "".join(_replaced(text, heapq.merge(own, own_labels), placeholders))
+        for text, own, own_labels in zip(texts, spans, labels, strict=True)
+    ]
+    return Hidden(
+        masked, placeholders.masks(), matched, occurring, search.searched._replace(traits=placeholders.traits)
+    )
 
 
-def kind_of(placeholder: str) -> str:
-    return _label(placeholder).split()[0]
+def _replaced(text: str, spans: Iterable[_Span], placeholders: Placeholders) -> Iterator[str]:
+    """A span of no kind may be the text's own Party 1. It is hidden if that stands for a name by then."""
+    at = 0
+    for (start, end, kind), (following, _, _) in itertools.pairwise([*spans, (len(text), 0, "")]):
+        if not kind:
+            readings = _readings(text, start, end := min(end, following))
+            if start < at or placeholders.leave_out(readings):
+                continue
+            before, after = text[max(at, start - CONTEXT) : start], text[end : min(following, end + CONTEXT)]
+            if not any(is_revealed(before + each + after, len(before)) for each in readings):
+                continue
+        stop = text[end - 1] == "." and (text.startswith(".", end) or ends_a_sentence(text, end))
+        yield text[at:start] + placeholders.of(text[start:end], kind or OWN) + "." * stop
+        at = end
+    yield text[at:]
+
+
+def _readings(text: str, start: int, end: int) -> list[str]:
+    """The labels that those words are. The models may write them back with a plain space and a capital."""
+    words = text[start:end]
+    stands_alone = words.count("\n") < 2 and not text[start - 1 : start].isalpha()
+    return LABEL.findall(f"{words} {label_key(words).title() * stands_alone}")
 
 
 def _spans(
-    haystack: Haystack, kinds: Mapping[str, str], terms: Terms, starts: Sequence[int], ordinary: Ordinary
-) -> tuple[list[list[_Span]], set[str]]:
-    """What to hide in each text from its start on.
+    search: Search,
+    found: Mapping[str, str],
+    terms: Terms,
+    source: Source,
+    starts: Sequence[int],
+    ordinary: Ordinary,
+) -> tuple[list[list[_Span]], set[str], set[str]]:
+    """What to hide in each text from its start on, her terms that did so, and the others that did.
 
     Inside a released term only amounts are freed, and those of its own short forms that are not masked alone.
     """
-    released = set(map(term_key, terms.release))
-    matched, detected = set(), {term: term_key(term) for term in kinds}
-    freed = [bytearray(len(text)) for text in haystack.texts]
+    texts, released = search.texts, set(map(term_key, terms.release))
+    inherited = {**source.found, **{mask.text: kind_of(mask.placeholder) for mask in source.masks}}
+    kinds = {**found, **inherited, **found}
+    keys = {term: term_key(term) for term in kinds} if released or terms.hide else {}
+    freed = [bytearray(len(text)) for text in texts]
     for term in terms.release:
-        for number, start, end in haystack.find(Term(term, own=True), whole=True):
-            if term_key(haystack.texts[number][start:end]) in released:
+        for _, number, start, end in search.find(Term(term, own=True), whole=True):
+            if term_key(texts[number][start:end]) in released:
                 freed[number][start:end] = b"\1" * (end - start)
-    own_forms = {
-        term_key(form)
-        for term, kind in kinds.items()
-        if detected[term] in released
-        for form in short_forms(term, kind, ordinary)
-    }
+    forms = (ShortForms(ordinary).of(term, kinds[term]) for term, key in keys.items() if key in released)
+    own_forms = set(map(term_key, itertools.chain(*forms)))
     spans: list[list[_Span]] = [[] for _ in starts]
     inside: list[tuple[int, _Span, str]] = []
+    matched, occurring, read = set(), set(), _read_by_firms(texts, source)
     for term, kind in kinds.items():
-        if detected[term] not in released:
-            for number, start, end in haystack.find(Term(term, own=False)):
-                if end > starts[number] and 0 in freed[number][start:end]:
-                    spans[number].append((start, end, kind))
-                elif end > starts[number] and kind != "Amount":
-                    inside.append((number, (start, end, kind), detected[term]))
-    alone = {text[a:b] for text, own in zip(haystack.texts, spans, strict=True) for a, b, _ in _merged(own)}
-    own_forms -= set(map(term_key, alone))
-    for number, span, key in inside:
-        if key not in own_forms:
+        if keys.get(term) in released:
+            continue
+        for _, number, start, end in search.find(Term(term, own=False)):
+            if end <= starts[number]:
+                continue
+            if term not in found and end <= len(read[number]) and 1 in read[number][start:end]:
+                continue
+            if not released or 0 in freed[number][start:end]:
+                spans[number].append((start, end, kind))
+                occurring.add(term)
+            elif kind != "Amount":
+                inside.append((number, (start, end, kind), term))
+    if inside:
+        alone = {text[a:b] for text, own in zip(texts, spans, strict=True) for a, b, _ in _merged(own)}
+        own_forms -= set(map(term_key, alone))
+    for number, span, term in inside:
+        if keys[term] not in own_forms:
             spans[number].append(span)
-    kinds = {key: kinds[term] for term, key in detected.items()}
+            occurring.add(term)
+    kinds = {key: kinds[term] for term, key in reversed(keys.items())}
     for term in terms.hide:
         kind = kinds.get(term_key(term), OWN)
-        for number, start, end in haystack.find(Term(term, own=True)):
+        for _, number, start, end in search.find(Term(term, own=True)):
             if end > starts[number]:
                 spans[number].append((start, end, kind))
                 matched.add(term)
@@ -123,44 +167,46 @@ def _spans(
         ]
         for own, least in zip(spans, starts, strict=True)
     ]
-    return clipped, matched
+    return clipped, matched, occurring
 
 
-def _merged(spans: Iterable[_Span]) -> list[_Span]:
-    """Overlapping spans become one, so that no part of either is left in the clear."""
+def _merged(spans: Sequence[_Span]) -> list[_Span]:
+    """Overlapping spans become one, so that no part of either is left in the clear.
+
+    It has the kind of the first and longest, among those that add something to the spans given before them.
+    """
+    joints, adding = bytearray(2 * max((end for _, end, _ in spans), default=0)), []
+    for start, end, kind in spans:
+        if joints.find(0, 2 * start, 2 * end - 1) >= 0:  # Each character, and each gap between two
+            joints[2 * start : 2 * end - 1] = b"\1" * (2 * (end - start) - 1)
+            adding.append((start, -end, kind))
     merged: list[_Span] = []
-    for start, end, kind in sorted(spans, key=lambda span: (span[0], -span[1])):
+    for start, end, kind in sorted(adding):
         if merged and start < merged[-1][1]:
-            merged[-1] = (merged[-1][0], max(end, merged[-1][1]), merged[-1][2])
+            merged[-1] = (merged[-1][0], max(-end, merged[-1][1]), merged[-1][2])
         else:
-            merged.append((start, end, kind))
+            merged.append((start, -end, kind))
     return merged
 
 
-def _name(spellings: Mapping[str, str], placeholders: dict[str, str], used: set[str]) -> None:
-    """Give each new spelling a placeholder, with one number for each party.
-
-    Acme Ltd is [Party 1], ACME LTD [PARTY 1], and Acme [Party 1-2].
-    """
-    taken = set(placeholders.values())
-    kinds = {**spellings, **{text: kind_of(placeholder) for text, placeholder in placeholders.items()}}
-    full = full_names(kinds)
-    labels = {full[text]: _label(placeholder) for text, placeholder in reversed(placeholders.items())}
-    used, counts = used | set(map(_label, taken)), Counter[str]()
-    for text in spellings:
-        kind = kinds[full[text]]
-        while full[text] not in labels:
-            counts[kind] += 1
-            if (label := f"{kind} {counts[kind]}") not in used:
-                labels[full[text]] = label
-    for text in sorted(spellings, key=lambda text: (text.isupper(), term_key(text) != term_key(full[text]))):
-        if text not in placeholders:
-            label = labels[full[text]]
-            first = [label, label.upper()] if text.isupper() else [label]
-            forms = itertools.chain(first, (f"{label}-{number}" for number in itertools.count(2)))
-            placeholders[text] = next(f"[{form}]" for form in forms if f"[{form}]" not in taken)
-            taken.add(placeholders[text])
+def _read_by_firms(texts: Sequence[str], source: Source) -> list[bytes]:
+    """For each character at a text's start that the source's text had too, 1 if it was sent as it is."""
+    masks, read = {mask.placeholder: mask for mask in source.masks}, [b""] * len(texts)
+    for number, (text, sent) in enumerate(zip(texts, source.sent, strict=False)):
+        at, pieces = 0, []
+        for found in _PLACEHOLDER.finditer(sent):
+            if mask := masks.get(found[0]):
+                pieces += [sent[at : found.start()], mask.text]
+                at = found.end() + (mask.shares_stop and sent.startswith(".", found.end()))
+        pieces.append(sent[at:])
+        marks = b"".join([mark * len(piece) for mark, piece in zip(itertools.cycle((b"\1", b"\0")), pieces)])
+        read[number] = marks[: _common_start(text, "".join(pieces))]
+    return read
 
 
-def _label(placeholder: str) -> str:
-    return placeholder.strip("[]").partition("-")[0].capitalize()
+def _common_start(one: str, other: str) -> int:
+    at = 0
+    for step in _STEP, 1:
+        while at + step <= len(one) and one[at : at + step] == other[at : at + step]:
+            at += step
+    return at

@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterator, Mapping
 
 from enbanc.domain.spelling import plain
-from enbanc.masking.detect.patterns import CUT_LINK_START, LINK, LINK_PIECE
+from enbanc.masking.detect.patterns import CUT_LINK_START, LINK, LINK_PIECE, LINK_SIGN
 from enbanc.masking.match.words import GRAMMAR, Ordinary
 
 _START = re.compile(rf"(?P<whole>{LINK.pattern})|{CUT_LINK_START}")
@@ -18,13 +18,14 @@ _NEXT_LINE = re.compile(
 _INNER_SIGN = re.compile(r"[/=&%_#?]|\.[a-z]{2,5}\Z")
 _NUMBERING = re.compile(r"\d{1,2}(?:\.\d{1,2})*|\(\w{1,4}")
 _ITEM = re.compile(r"\A\((?:[ivx]{1,4}|[a-z]|\d{1,2})\)")
+_LONGEST_HOST = 200
 _HAS_PATH = re.compile(r"[^/]/(?!/)(?<!:/)|[?#]")
 
 
 def links(text: str, ordinary: Ordinary, named: Mapping[int, int]) -> Iterator[tuple[int, int]]:
     """`named` gives the end of each name or amount by its start. It may keep its own placeholder."""
     end = 0
-    while link := _START.search(text, end):
+    while link := _next_start(text, end):
         end, has_path = link.end(), bool(_HAS_PATH.search(link[0]))
         own_end = end
         while (line := _NEXT_LINE.match(text, end)) and _goes_on(line, has_path, ordinary):
@@ -32,6 +33,14 @@ def links(text: str, ordinary: Ordinary, named: Mapping[int, int]) -> Iterator[t
             end, has_path = line.end(), has_path or "/" in line["piece"]
         if link["whole"] or end > link.end():
             yield link.start(), own_end
+
+
+def _next_start(text: str, at: int) -> re.Match[str] | None:
+    for sign in LINK_SIGN.finditer(text, at):
+        if link := _START.search(text, max(at, sign.start() - _LONGEST_HOST), sign.end()):
+            return link
+        at = sign.end()
+    return None
 
 
 def _goes_on(line: re.Match[str], has_path: bool, ordinary: Ordinary) -> bool:

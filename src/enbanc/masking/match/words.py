@@ -164,6 +164,7 @@ BODIES = listed(
 )
 """What the name of an organisation with no legal form often holds."""
 
+_OF_THE_TRADE = GENERIC | ROLES | PUBLIC
 _PREFIXES = "", "dis", "non", "re", "sub", "un"
 _SUFFIX = re.compile(r"(?:s|es|ed|ing|er|ly|al|able|ability|ation|ment|y|ie[sd]|ication)$")
 
@@ -171,6 +172,10 @@ _SUFFIX = re.compile(r"(?:s|es|ed|ing|er|ly|al|able|ability|ation|ment|y|ie[sd]|
 def is_among(word: str, words: frozenset[str]) -> bool:
     """In any case, and also in the plural."""
     return not words.isdisjoint(_singulars(word))
+
+
+def is_generic(word: str) -> bool:
+    return word.lower() in GRAMMAR or is_among(word, _OF_THE_TRADE)
 
 
 def stems(word: str) -> set[str]:
@@ -183,4 +188,4 @@ def stems(word: str) -> set[str]:
 
 def _singulars(word: str) -> set[str]:
     word = word.lower()
-    return {word, word.removesuffix("s"), re.sub("ies$", "y", word)}
+    return {word, word.removesuffix("s"), word[:-3] + "y" if word.endswith("ies") else word}

@@ -1,0 +1,49 @@
+"""What masking has worked out for each user. It holds digests and offsets, and never text."""
+
+import time
+from collections import OrderedDict
+from collections.abc import Hashable
+from typing import Any, NamedTuple
+
+_MOST_BYTES = 64 << 20
+_BYTES_AN_ENTRY = 600
+_KEPT_S = 3600.0
+
+
+class _Entry(NamedTuple):
+    value: Any
+    size: int
+    used_at: float
+
+
+class Cache:
+    """No user gets another's entry, or a quick answer would show that another had sent the same words."""
+
+    def __init__(self, most_bytes: int = _MOST_BYTES) -> None:
+        self._entries = OrderedDict[tuple[str, Hashable], _Entry]()
+        self._room = most_bytes
+
+    def get(self, user: str, key: Hashable) -> Any:
+        if (entry := self._entries.get((user, key))) is None:
+            return None
+        self.put(user, key, entry.value, entry.size)
+        return entry.value
+
+    def put(self, user: str, key: Hashable, value: object, size: int) -> None:
+        """`size` is about the bytes that the value takes."""
+        self._drop((user, key))
+        self._entries[user, key] = _Entry(value, size, now := time.monotonic())
+        self._room -= size + _BYTES_AN_ENTRY
+        while self._entries:
+            oldest, entry = next(iter(self._entries.items()))
+            if self._room >= 0 and now - entry.used_at < _KEPT_S:
+                break
+            self._drop(oldest)
+
+    def forget(self, user: str) -> None:
+        for key in [key for key in self._entries if key[0] == user]:
+            self._drop(key)
+
+    def _drop(self, key: tuple[str, Hashable]) -> None:
+        if entry := self._entries.pop(key, None):
+            self._room += entry.size + _BYTES_AN_ENTRY

@@ -1,0 +1,78 @@
+"""Times masking and reading files: `python -m enbanc.lab.study.masking_times TEXT...`.
+
+Each text file is a contract. It gets an instruction, then another, and then an edit in its middle.
+"""
+
+import asyncio
+import contextlib
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import docx
+
+from enbanc.documents import read_document
+from enbanc.domain.masks import RULE, Masking, Terms
+from enbanc.gateway.masking.detector import Detector
+from enbanc.masking.match.hiding import Source, hide
+from enbanc.masking.match.parties import ShortForms
+from enbanc.masking.match.placeholders import kind_of
+
+_ESCAPES = {ord(sign): f"\\{sign}" for sign in "\\`*_[]<>#|~&=+-"}
+
+
+@contextlib.contextmanager
+def _timed(what: str) -> Iterator[None]:
+    began, used = time.perf_counter(), time.process_time()
+    yield
+    print(f"{what:40} {time.perf_counter() - began:8.3f} s {time.process_time() - used:8.3f} s of CPU")
+
+
+async def _mask(contract: str) -> None:
+    detector, middle = Detector(), contract.index(" ", len(contract) // 2)
+    ordinary = await detector.ordinary()
+    await detector.terms("", "Jane Roe, on 020 7946 0000, loads the Casks.")
+    edited = f"{contract[:middle]} and in no other case{contract[middle:]}"
+    searched, offsets, source = None, None, Source()
+    for request, text in {
+        "first": f"{contract}\n\nDraft a clause that limits liability to the fees of a year.",
+        "second": f"{contract}\n\nDraft a clause that lets Quillon Ltd end this on notice.",
+        "masked like it": f"{contract}\n\nDraft a clause on yearly audits of the supplier's books.",
+        "edited": f"{edited}\n\nDraft a waiver of any claim that is not made within a year.",
+    }.items():
+        with _timed(f"{request}: finding names"):
+            found = await detector.terms("", text)
+        with _timed(f"{request}: matching and hiding"):
+            forms = ShortForms(ordinary, offsets)
+            inherited = forms.added_to((), [(mask.text, kind_of(mask.placeholder)) for mask in source.masks])
+            kinds, source = forms.added_to(found.items()), source._replace(found=inherited)
+            hidden = hide([text], kinds, Terms(), source, ordinary, earlier=searched)
+        searched, offsets = hidden.searched, forms.offsets
+        source = Source(hidden.masks, {}, hidden.texts) if request == "second" else Source()
+    with _timed(f"revealing {len(hidden.masks):,} placeholders"):
+        assert Masking("", (), hidden.masks, Terms(), rule=RULE).reveal(hidden.texts[0]) == text
+    detector.close()
+
+
+def _read(contract: str, folder: Path) -> None:
+    (folder / "a.txt").write_text(contract, encoding="utf-8")
+    (folder / "a.md").write_text(contract.translate(_ESCAPES), encoding="utf-8")
+    document = docx.Document()
+    for text in contract.split("\n\n"):
+        paragraph = document.add_paragraph()
+        for at in range(0, len(text), 20):  # Word cuts edited text into short runs.
+            paragraph.add_run(text[at : at + 20]).font.name = "Arial"
+    document.save(str(folder / "a.docx"))
+    for path in sorted(folder.iterdir()):
+        with _timed(f"reading {path.suffix}"):
+            read_document(path)
+
+
+if __name__ == "__main__":
+    for name in sys.argv[1:]:
+        print(name)
+        asyncio.run(_mask(words := Path(name).read_text(encoding="utf-8")))
+        with tempfile.TemporaryDirectory() as scratch:
+            _read(words, Path(scratch))
