@@ -14,7 +14,6 @@ APART = {
     "coordinator/test_consortium.py": 150,
     "engine/test_endings.py": 25,
     "engine/test_penalties.py": 25,
-    "firms/": 200,
     "independent/test_from_outside.py": 120,
     "lab/test_going_back.py": 100,
     "lab/test_real_demo.py": 380,

@@ -23,7 +23,9 @@ def summary(reports: list[Path]) -> Iterator[str]:
     yield "Seconds: " + ", ".join(f"{name} {each:.0f}" for name, each in seconds.most_common(10))
     for case in cases:
         for fault in (*case.iter("failure"), *case.iter("error")):
-            said = re.findall(r"^E +([^+\s].*)", fault.text or "", re.MULTILINE) or [fault.get("message", "")]
+            said = re.findall(r"^E[ |]+([^+|\s].*)", fault.text or "", re.MULTILINE) or [
+                fault.get("message", "")
+            ]
             yield f"* {case.get('name')}"
             yield "  " + " > ".join(map(":".join, _FRAME.findall(fault.text or "")[-4:]))
             yield from ("  " + line[:240] for line in dict.fromkeys([said[0], *said[-2:]]))

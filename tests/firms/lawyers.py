@@ -33,6 +33,7 @@ class Lawyers:
         self._times: list[list[float]] = [[] for _ in range(COUNT)]
         self._drafts: list[_Timed] = []
         self._steps: list[tuple[str, float]] = []
+        self._no_coordinator = False
 
     @contextlib.asynccontextmanager
     async def drafting(self) -> AsyncIterator[None]:
@@ -53,9 +54,10 @@ class Lawyers:
             assert drafts[-1].tokens == right[: len(drafts[-1].tokens)]
 
     @contextlib.asynccontextmanager
-    async def step(self, name: str) -> AsyncIterator[None]:
+    async def step(self, name: str, *, no_coordinator: bool = False) -> AsyncIterator[None]:
         """It lasts until everybody has had more text."""
         self._steps.append((name, time.monotonic()))
+        self._no_coordinator = no_coordinator
         yield
         await self._progress()
 
@@ -67,7 +69,7 @@ class Lawyers:
     async def _draft(self, witness: Witness, number: int) -> None:
         body, draft = self._bodies[number], None
         while True:
-            with _outage():
+            with self._outage():
                 if draft is None or draft.done:
                     status, session = await witness.call("POST", "/v1/sessions", json=body)
                     assert status in (201, 503), session
@@ -78,14 +80,18 @@ class Lawyers:
                     continue
             await asyncio.sleep(0.1)
 
+    @contextlib.contextmanager
+    def _outage(self) -> Iterator[None]:
+        """A gateway that stops ends its streams, refuses connections, and says `draining` on open ones.
 
-@contextlib.contextmanager
-def _outage() -> Iterator[None]:
-    """A gateway that stops ends its streams, refuses connections, and says `draining` on open ones."""
-    try:
-        yield
-    except aiohttp.ClientError:
-        pass
-    except AssertionError as error:
-        if not any(words in str(error) for words in ("the stream ended without done", '"code":"draining"')):
-            raise
+        One that has no coordinator says `isolated` whenever its store takes over a second.
+        """
+        expected = "the stream ended without done", '"code":"draining"'
+        try:
+            yield
+        except aiohttp.ClientError:
+            pass
+        except AssertionError as error:
+            alone = self._no_coordinator and '"code":"isolated"' in str(error)
+            if not (alone or any(words in str(error) for words in expected)):
+                raise

@@ -52,7 +52,7 @@ async def upgrade(folder: Path, stack: contextlib.ExitStack) -> dict[str, float]
     async with (lawyers := Lawyers(site)).drafting():
         async with lawyers.step("one firm is early"):
             await site.run("worker", "check", "--config", f"{early}/worker.toml", on=early, release=NEW)
-        async with lawyers.step("the operator restarts"):
+        async with lawyers.step("the operator restarts", no_coordinator=True):
             await site.stop("gateway", "a", "b")
             for name in "gateway", "a", "b":
                 site.start_operator(name, NEW)
