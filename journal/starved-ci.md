@@ -32,3 +32,5 @@ There is no lock around compiling: a fault test may freeze its holder, and every
 - conda-forge's optimised Python 3.11 ran storms 15% quicker than an unoptimised build. It would also change SQLite and OpenSSL under every test.
 - An idle store of three nodes takes 0.7 of a core, in its nodes' polls and etcd. Those set the time of a failover.
 - Each test of the page starts a browser, for about 5 s of processor time with its page.
+- `nice` ranks processes only within one session, where Linux groups them so: at 19 in a session of its own, a busy loop got as much as one at 10. Each cluster has a session.
+  All test processes, their replicated stores and the simulation share one, so those lose most when cores are short. A session for each test process is untried: Ctrl-C would miss it.

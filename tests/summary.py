@@ -17,8 +17,8 @@ def summary(reports: list[Path]) -> Iterator[str]:
         yield f"{report.stem}: {suite.get('tests')} tests in {suite.get('time')} s."
         cases += suite.iter("testcase")
     for case in cases:
-        seconds[case.attrib["classname"].removeprefix("tests.").partition(".")[0]] += float(
-            case.attrib["time"]
+        seconds[case.get("classname", "").removeprefix("tests.").partition(".")[0]] += float(
+            case.get("time", 0)
         )
     yield "Seconds: " + ", ".join(f"{name} {each:.0f}" for name, each in seconds.most_common(10))
     for case in cases:
