@@ -158,7 +158,7 @@ async def test_finished_choices_do_not_wait_for_a_silent_store(
 ) -> None:
     over = asyncio.Event()
 
-    async def silent(_: str) -> None:
+    async def silent(*_: object) -> None:
         await over.wait()
 
     async with rig.user.request("POST", "/v1/completions", json=CHOICES | {"stream": True}) as answer:

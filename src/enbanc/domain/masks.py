@@ -145,6 +145,12 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
         hidden = LABEL.findall("\n".join(self._real.values()))
         return set(LABEL.findall(self.prompt)) - self._real.keys() | set(hidden)
 
+    def abridged_prompt(self) -> str:
+        """All of it that bears on how the output is revealed."""
+        if len(self.prompt) <= CONTEXT:
+            return self.prompt
+        return "\n".join([*sorted(self.own_labels()), self.prompt[-CONTEXT:]])
+
     @functools.cached_property
     def _sharing(self) -> set[str]:
         return {mask.placeholder for mask in self.masks if mask.shares_stop}

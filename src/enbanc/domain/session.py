@@ -1,9 +1,12 @@
 """A session: what was asked for, how far it has got, and who wrote each token."""
 
-from typing import Literal
+import enum
+from collections.abc import Sequence
+from typing import Any, Literal
 
 import msgspec
 
+from enbanc.domain.layouts import own_words
 from enbanc.domain.masks import Masking
 from enbanc.domain.settings import Settings
 from enbanc.domain.turn import Turn
@@ -13,6 +16,33 @@ ServiceTier = Literal["default", "flex"]
 State = Literal["queued", "running", "paused", "finished", "cancelled", "failed"]
 PREFILL = "prefill_"
 """Starts the id of a session that only has the firms read its prompt, ahead of those that will share it."""
+LAST_TOKENS = 240
+_PREVIEW = 200
+
+
+class Detail(enum.Enum):
+    """How much of a long prompt a read must bring. A short one always comes whole."""
+
+    STATE = enum.auto()
+    """What lists and streams need: its length, preview, masks and `LastTokens`. Its texts are empty."""
+    TEXT = enum.auto()
+    """Also `prompt_text` and `messages`."""
+    WHOLE = enum.auto()
+
+
+class LastTokens(Sequence[int]):
+    """Stands for a prompt of which only the end was read. It raises if it is asked for any other token."""
+
+    def __init__(self, length: int, last: Sequence[int]) -> None:
+        self._positions, self._known = range(length), dict(enumerate(last, length - len(last)))
+
+    def __len__(self) -> int:
+        return len(self._positions)
+
+    def __getitem__(self, index: Any) -> Any:
+        if isinstance(index, slice):
+            return [self._known[at] for at in self._positions[index]]
+        return self._known[self._positions[index]]
 
 
 class NewSession(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,6 +79,14 @@ class NewSession(msgspec.Struct, frozen=True, kw_only=True):
     def service_tier(self) -> ServiceTier:
         return "flex" if self.bulk else "default"
 
+    @property
+    def preview(self) -> str:
+        """The start of the clause, or of the last instruction."""
+        instructions = [message.content for message in self.messages if message.role == "user"]
+        if instructions:
+            return own_words(instructions[-1])[:_PREVIEW]
+        return self.prompt_text[self.clause_start : self.clause_start + _PREVIEW]
+
 
 class Session(NewSession, frozen=True, kw_only=True):
     """A session as the store holds it."""
@@ -69,6 +107,12 @@ class Session(NewSession, frozen=True, kw_only=True):
     """Why the session failed, in words for its user."""
     cached_tokens: int = 0
     """How many of the prompt's tokens no firm had to read. It is 0 until the first commit."""
+    stored_preview: str = ""
+    """Set if it was read without its texts."""
+
+    @property
+    def preview(self) -> str:
+        return self.stored_preview or super().preview
 
     @property
     def open(self) -> bool:

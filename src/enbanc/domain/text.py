@@ -5,6 +5,7 @@ import re
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from enbanc.domain.session import LAST_TOKENS
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import INVALID_BYTES, Tokenizer
 
@@ -47,9 +48,9 @@ class TextStream:
         self._doubtful = ""
         self._ends_with_clause = settings.stop_at_clause_end
         self._watched = self._stops + [_BLANK_LINE] * self._ends_with_clause
-        self._recent = tokenizer.decode(prompt[-4 * _FULL_LINE :]) if self._ends_with_clause else ""
+        self._recent = tokenizer.decode(prompt[-LAST_TOKENS:]) if self._ends_with_clause else ""
         """The text just before `_doubtful`, if the clause's end is looked for."""
-        opens_text = tokenizer.leading_space and not any(pieces[token] for token in prompt)
+        opens_text = tokenizer.leading_space and not any(pieces[token] for token in reversed(prompt))
         self._drop_space = opens_text or settings.space_in_prompt
         # A prompt given as tokens may end inside a character, which the output then finishes.
         self._decoder = _Decoder(INVALID_BYTES)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.request import ResponseSessionRequest
-from enbanc.domain.session import Session, Transcript
+from enbanc.domain.session import Detail, Session, Transcript
 from enbanc.gateway.batches import lines
 from enbanc.gateway.batches.shapes import STOPS, BatchError
 from enbanc.gateway.context import Gateway
@@ -69,7 +69,9 @@ async def render(
 async def _read(gateway: Gateway, ids: list[str]) -> AsyncIterator[_Written | None]:
     for at in range(0, len(ids), _SESSIONS_AT_ONCE):
         some = ids[at : at + _SESSIONS_AT_ONCE]
-        found = {each.session.id: each for each in await gateway.store.history.read_many(some)}
+        found = {
+            each.session.id: each for each in await gateway.store.history.read_many(some, 0, Detail.STATE)
+        }
         for name in some:
             yield await _written(gateway, found[name]) if name in found else None
 
@@ -78,7 +80,7 @@ async def _written(gateway: Gateway, transcript: Transcript) -> _Written:
     await asyncio.sleep(0)
     text, session = await gateway.sessions.text(transcript), for_streaming(transcript.session)
     # A line can have 128 choices, and its answer needs only the length of their prompts.
-    light = replace(session, prompt=[0] * len(session.prompt), prompt_text="", messages=())
+    light = replace(session, prompt=range(len(session.prompt)), prompt_text="", messages=())
     return _Written(light, transcript.tokens, text)
 
 

@@ -19,10 +19,7 @@ def for_streaming(session: Session) -> Session:
     """Without the terms, which only its continuations need."""
     if not (masking := session.masking):
         return session
-    prompt = masking.prompt
-    if len(prompt) > CONTEXT:
-        prompt = "\n".join([*masking.own_labels(), prompt[-CONTEXT:]])
-    light = replace(_shared(masking), prompt=prompt)
+    light = replace(_shared(masking), prompt=masking.abridged_prompt())
     return replace(session, masking=light, absent_names=())
 
 

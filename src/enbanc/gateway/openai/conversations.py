@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from enbanc.domain.request import MAX_MESSAGES, RequestError
+from enbanc.domain.session import Detail
 from enbanc.gateway.context import MAX_BODY, Gateway
 from enbanc.gateway.http.replies import no_such_session
 from enbanc.gateway.openai.messages import so_far
@@ -22,7 +23,7 @@ class Conversation(NamedTuple):
 async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conversation:
     sessions, messages, parent = gateway.sessions, [], None
     if request.previous_response_id:
-        previous = await sessions.read(user, request.previous_response_id)
+        previous = await sessions.read(user, request.previous_response_id, Detail.TEXT)
         messages = so_far(previous.session, await sessions.text(previous))
         parent = previous.session.id if previous.session.masking else None
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
@@ -43,7 +44,7 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
         if name is None:
             raise no_such_session()
         if name not in said:  # Its prompt is not kept.
-            earlier = await sessions.read(user, name)
+            earlier = await sessions.read(user, name, Detail.STATE)
             said[name] = await sessions.text(earlier), len(earlier.tokens)
             masked = name if earlier.session.masking else masked
         text, count = said[name]

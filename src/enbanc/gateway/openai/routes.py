@@ -4,7 +4,7 @@ from functools import partial
 
 from aiohttp import web
 
-from enbanc.domain.session import Session
+from enbanc.domain.session import Detail, Session
 from enbanc.gateway.context import GATEWAY, ID, asking, caller, fields, whole_number
 from enbanc.gateway.http import sse
 from enbanc.gateway.http.replies import ApiError, reply
@@ -149,5 +149,5 @@ async def _send(
 
 async def _as_stored(request: web.Request, user: User) -> web.Response:
     sessions = request.app[GATEWAY].sessions
-    transcript = await sessions.read(user, request.match_info["id"])
+    transcript = await sessions.read(user, request.match_info["id"], Detail.STATE)
     return reply(responses.with_text(transcript.session, await sessions.text(transcript)))

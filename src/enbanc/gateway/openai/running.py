@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from enbanc.domain.events import Done
-from enbanc.domain.session import Session
+from enbanc.domain.session import Detail, Session
 from enbanc.gateway.context import CALLER, GATEWAY, MAX_BODY, Gateway, asking, bearer, drop_body, upload
 from enbanc.gateway.masking.revealing import for_streaming
 from enbanc.gateway.reading.events import Event
@@ -92,7 +92,7 @@ async def following(
                 if isinstance(event, Done) and answering and not gateway.coordinators.isolated:
                     try:
                         async with asyncio.timeout(_USAGE_S):
-                            stored = await gateway.store.sessions.get(sessions[index].id)
+                            stored = await gateway.store.sessions.get(sessions[index].id, Detail.STATE)
                         sessions[index] = _light(stored) if stored else sessions[index]
                     except (StoreError, TimeoutError):
                         answering = False

@@ -4,7 +4,7 @@ import asyncio
 
 from aiohttp import web
 
-from enbanc.domain.session import Session
+from enbanc.domain.session import Detail, Session
 from enbanc.gateway.context import GATEWAY, ID, caller, whole_number
 from enbanc.gateway.http.replies import reply
 from enbanc.gateway.page import word
@@ -47,7 +47,7 @@ async def export(request: web.Request) -> web.Response:
 async def _read(request: web.Request, user: User) -> tuple[Session, Passages, bool]:
     """The last says whether the models ended the text, and no limit, stop string or user did."""
     gateway = request.app[GATEWAY]
-    transcript = await gateway.sessions.read(user, request.match_info["id"])
+    transcript = await gateway.sessions.read(user, request.match_info["id"], Detail.TEXT)
     session = transcript.session
     spans = await gateway.store.sessions.provenance(session.id)
     entry = await gateway.catalog.get(session.roster)

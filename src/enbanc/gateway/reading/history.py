@@ -4,17 +4,19 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+from functools import partial
 from itertools import chain
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import structlog
 
 from enbanc.chores import describe
 from enbanc.domain.layouts import without_layout
 from enbanc.domain.search import Match, distinct_words, first_match, fold, query_words
-from enbanc.domain.session import Session, Transcript
+from enbanc.domain.session import Detail, Session, Transcript
 from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.reading.sessions import SessionService
 from enbanc.store import Store, StoreError
@@ -22,10 +24,13 @@ from enbanc.store.integrity.inventory import apart
 from enbanc.store.tables.search import Unread
 
 _AT_ONCE = 16
-"""Whole sessions in memory for one request. The longest kind takes about 1 MB."""
+"""Sessions in memory for one request. The longest text takes about 1 MB."""
 _INDEX_EVERY_S = 5.0
 _REST = 4
 """The chore rests this many times as long as it worked."""
+_ON_THE_LOOP = 20_000
+"""Characters. A longer text is searched in a thread."""
+_Result = TypeVar("_Result")
 _log = structlog.get_logger()
 
 
@@ -33,6 +38,7 @@ class History:
     def __init__(self, store: Store, sessions: SessionService) -> None:
         self._store = store
         self._sessions = sessions
+        self._thread = MeteredThreads(1, "search")
 
     async def find(
         self, user: str, query: str, most: int, *, before: str | None, matter: str | None
@@ -79,9 +85,8 @@ class History:
                 session = transcript.session
                 # Another gateway may be able to load its tokenizer.
                 if (output := await self._output(transcript)) is not None:
-                    read.append(
-                        (by_id[session.id], distinct_words(f"{session.matter} {_asked(session)}{output}"))
-                    )
+                    text = f"{session.matter} {_asked(session)}{output}"
+                    read.append((by_id[session.id], await self._work(text, partial(distinct_words, text))))
             await self._store.search.add(read)
             await asyncio.sleep(min(_REST * (time.monotonic() - began), _INDEX_EVERY_S))
 
@@ -92,16 +97,18 @@ class History:
         ):
             session = transcript.session
             text = _asked(session) + (await self._output(transcript) or "")
-            folded = fold(f"{session.matter} {text}")
-            if all(word in folded for word in words):
-                own = text if session.messages else text[session.clause_start :]
-                hits.append((session, first_match(own, words) or first_match(text, words)))
+            hits += await self._work(text, partial(_hit, session, text, words))
         return hits
+
+    async def _work(self, text: str, work: Callable[[], _Result]) -> _Result:
+        if len(text) < _ON_THE_LOOP:
+            return work()
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
 
     async def _read(self, sessions: list[str]) -> list[Transcript]:
         """All but those whose records cannot be decoded."""
         try:
-            return await self._store.history.read_many(sessions)
+            return await self._store.history.read_many(sessions, 0, Detail.TEXT)
         except StoreError:
             raise
         except Exception as error:
@@ -116,6 +123,14 @@ class History:
             return await self._sessions.text(transcript)
         except (ApiError, IndexError):
             return None
+
+
+def _hit(session: Session, text: str, words: list[str]) -> list[tuple[Session, Match | None]]:
+    folded = fold(f"{session.matter} {text}")
+    if not all(word in folded for word in words):
+        return []
+    own = text if session.messages else text[session.clause_start :]
+    return [(session, first_match(own, words) or first_match(text, words))]
 
 
 def _asked(session: Session) -> str:

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 import structlog
 
-from enbanc.domain.session import FinishReason, Transcript
+from enbanc.domain.session import Detail, FinishReason, Transcript
 from enbanc.store import Damaged, Store, StoreError
 from enbanc.store.integrity.inventory import apart
 from enbanc.wire.feed import SavedTokens
@@ -179,5 +179,5 @@ class Hub:
         if behind:
             self.store_reads += len(behind)
             after = min(len(tails[name].tokens) for name in behind)
-            for transcript in await self._store.sessions.read_many(behind, after):
+            for transcript in await self._store.sessions.read_many(behind, after, Detail.STATE):
                 tails[transcript.session.id].absorb(transcript)

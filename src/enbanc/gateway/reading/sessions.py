@@ -10,7 +10,7 @@ from functools import partial
 from enbanc.config import GatewayConfig
 from enbanc.domain.events import Queued, Reading
 from enbanc.domain.request import RequestError
-from enbanc.domain.session import PREFILL, Session, Transcript
+from enbanc.domain.session import PREFILL, Detail, Session, Transcript
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.http.replies import ApiError, no_such_session
@@ -43,13 +43,14 @@ class SessionService:
         self._streams: Counter[str] = Counter()
 
     async def get(self, user: User, session_id: str) -> Session:
-        session = await self._store.sessions.get(session_id)
+        """With `Detail.STATE`."""
+        session = await self._store.sessions.get(session_id, Detail.STATE)
         if session is None or session.user != user.id:
             raise no_such_session()
         return session
 
-    async def read(self, user: User, session_id: str) -> Transcript:
-        transcript = await self._store.sessions.read(session_id)
+    async def read(self, user: User, session_id: str, detail: Detail) -> Transcript:
+        transcript = await self._store.sessions.read(session_id, 0, detail)
         if transcript is None or transcript.session.user != user.id:
             raise no_such_session()
         return transcript
@@ -84,7 +85,7 @@ class SessionService:
 
     async def is_masked(self, user: User, session_id: str) -> bool:
         """False too if it is missing or is someone else's."""
-        session = await self._store.sessions.get(session_id)
+        session = await self._store.sessions.get(session_id, Detail.STATE)
         return session is not None and session.user == user.id and session.masking is not None
 
     async def text(self, transcript: Transcript) -> str:
@@ -123,7 +124,7 @@ class SessionService:
 
     async def _resume(self, user: User, session_id: str, tail: Tail, after: int) -> Events:
         """Apart from `follow`, so that a stream does not keep its session's prompt in memory."""
-        transcript = await self.read(user, session_id)
+        transcript = await self.read(user, session_id, Detail.STATE)
         session = transcript.session
         last = session.settings.max_tokens if session.open else session.count
         if after > last:

@@ -9,6 +9,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from enbanc.domain.request import ONE_LINE, RequestError
+from enbanc.domain.session import Detail
 from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import GATEWAY, ID, bearer, body, require_admin
 from enbanc.gateway.http.replies import ApiError, invalid_key, no_such_session, reply
@@ -122,7 +123,7 @@ async def delete_session(request: web.Request) -> web.Response:
 @routes.post(f"/v1/admin/sessions/{ID}/audit")
 async def audit(request: web.Request) -> web.Response:
     gateway, session_id = await require_admin(request), request.match_info["id"]
-    session = await gateway.store.sessions.get(session_id)
+    session = await gateway.store.sessions.get(session_id, Detail.STATE)
     if session is None:
         if await gateway.store.sessions.deleted_at(session_id) is not None:
             raise ApiError(

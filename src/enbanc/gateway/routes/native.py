@@ -9,9 +9,19 @@ from msgspec.structs import replace
 
 from enbanc.domain.events import Commit, Queued, Reading
 from enbanc.domain.request import PrefillRequest, RequestError, SessionRequest
-from enbanc.domain.session import Transcript
+from enbanc.domain.session import Detail, Transcript
 from enbanc.gateway.cluster.outage import outwait
-from enbanc.gateway.context import GATEWAY, ID, Gateway, asking, body, caller, query_text, whole_number
+from enbanc.gateway.context import (
+    CALLER,
+    GATEWAY,
+    ID,
+    Gateway,
+    asking,
+    body,
+    caller,
+    query_text,
+    whole_number,
+)
 from enbanc.gateway.http import sse
 from enbanc.gateway.http.replies import reply
 from enbanc.gateway.masking import progress
@@ -39,15 +49,15 @@ async def prefill(request: web.Request) -> web.Response:
 
 
 async def _create(request: web.Request, kind: type[SessionRequest], **fixed: object) -> web.Response:
-    gateway, user = request.app[GATEWAY], await caller(request, light=True)
+    await caller(request, light=True)
     key = request.headers.get("Idempotency-Key")
     if key is not None and not 1 <= len(key) <= _MAX_KEY_LENGTH:
         raise RequestError(f"Idempotency-Key must have 1 to {_MAX_KEY_LENGTH} characters", "Idempotency-Key")
     view, asked = _viewer(request), replace(await body(request, kind), **fixed)
     async with asking(request) as asker:
         asker.idempotency_key = key
-        session, created = await gateway.intake.start(asker, asked)
-    transcript = Transcript(session, 0, []) if created else await gateway.sessions.read(user, session.id)
+        session, created = await request.app[GATEWAY].intake.start(asker, asked)
+    transcript = Transcript(session, 0, []) if created else await _read(request, session.id)
     response = reply(await view(transcript), 201)
     response.headers["Location"] = f"/v1/sessions/{session.id}"
     if not created:
@@ -83,8 +93,8 @@ async def history(request: web.Request) -> web.Response:
 
 @routes.get(_SESSION)
 async def show(request: web.Request) -> web.Response:
-    gateway, user = request.app[GATEWAY], await caller(request)
-    return reply(await _viewer(request)(await gateway.sessions.read(user, request.match_info["id"])))
+    await caller(request)
+    return reply(await _viewer(request)(await _read(request, request.match_info["id"])))
 
 
 @routes.get(f"{_SESSION}/stream", allow_head=False)
@@ -112,7 +122,7 @@ async def cancel(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     view = _viewer(request)
     await gateway.sessions.cancel(user, request.match_info["id"])
-    return reply(await view(await gateway.sessions.read(user, request.match_info["id"])))
+    return reply(await view(await _read(request, request.match_info["id"])))
 
 
 @routes.delete(_SESSION)
@@ -145,6 +155,11 @@ async def me(request: web.Request) -> web.Response:
 
 def _flag(request: web.Request, name: str, default: str) -> bool:
     return bool(whole_number(name, request.query.get(name, default), most=1))
+
+
+async def _read(request: web.Request, session: str) -> Transcript:
+    detail = Detail.WHOLE if _flag(request, "prompt", "1") else Detail.STATE
+    return await request.app[GATEWAY].sessions.read(request[CALLER], session, detail)
 
 
 def _viewer(request: web.Request) -> Callable[[Transcript], Awaitable[views.OutputView]]:

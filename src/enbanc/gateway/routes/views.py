@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 
 from enbanc.domain.events import Queued, Reading
-from enbanc.domain.layouts import own_words
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
@@ -15,8 +14,6 @@ from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State, Transcript
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.turn import TemplateKwargs, Turn
-
-_PREVIEW = 200
 
 
 class Overview(msgspec.Struct, kw_only=True):
@@ -173,9 +170,7 @@ def with_prompt(output: OutputView, session: Session) -> SessionView:
 
 
 def summary(session: Session, waiting_for: list[str], match: Match | None) -> Summary:
-    instructions = [message.content for message in session.messages if message.role == "user"]
-    text = own_words(instructions[-1]) if instructions else session.prompt_text[session.clause_start :]
-    return Summary(**_overview(session, waiting_for), preview=text[:_PREVIEW], match=match)
+    return Summary(**_overview(session, waiting_for), preview=session.preview, match=match)
 
 
 def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:

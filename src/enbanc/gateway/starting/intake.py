@@ -37,6 +37,7 @@ from enbanc.store import RosterRetired, Store, StoreError, User
 from enbanc.store.errors import KeyRevoked
 from enbanc.store.tables.batches import BatchLine
 from enbanc.store.tables.queue import Open
+from enbanc.store.tables.recipes import is_long
 from enbanc.store.tables.scopes import Change
 from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
 
@@ -237,9 +238,9 @@ class Intake:
 
     @contextlib.asynccontextmanager
     async def _turn(self, new: NewSession, change: Change | None) -> AsyncIterator[None]:
-        """The store writes a user's scopes one at a time. Waiting here spares its connections."""
+        """The store writes a user's scopes and chunks one at a time. Waiting here spares its connections."""
         async with contextlib.AsyncExitStack() as stack:
-            if scopes_of(new, change):
+            if scopes_of(new, change) or is_long(new):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_TURN_S):
                         await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))

@@ -12,6 +12,8 @@ from enbanc.store.database import Batch, Database, Reader, Row, Statement, same
 from enbanc.store.integrity.inventory import lost_entries, unlisting
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.migrations.inventory import LISTED
+from enbanc.store.tables import chunks
+from enbanc.store.tables.recipes import Recipe
 from enbanc.store.tables.registry import Registry
 from enbanc.store.tables.uptime import MINUTES, Uptime
 
@@ -43,7 +45,7 @@ _BYTES_AT_ONCE = 500_000
 """A write has 15 s, so this much gets through a link of 1 Mbit/s with time to spare."""
 _OUTSIDE_DIRECTORY = (
     *("live", "pages", "sessions", "coordinators", "uptime", "gateways", "waiting_requests"),
-    *("search_words", "search_blocks", "inventory"),
+    *("search_words", "search_blocks", "inventory", "chunks", "chunk_refs"),
 )
 _GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")
 """Their rows go only with sessions, if ever. So a restore keeps one that a later state has lost."""
@@ -231,6 +233,9 @@ async def _copy_some(source: Reader, target: Database, table: Table, numbers: Ba
             WHERE {same("pages.session", "batch.number")}""",
         batch=Batch("number BIGINT", [(row[-1],) for row in rows]),
     )
+    if "packs" in fixed:
+        packs, request = fixed.index("packs"), fixed.index("request")
+        await _copy_chunks(source, target, {row[0]: row[request] for row in rows if row[packs]})
     pages_of: dict[int, list[Row]] = {row[-1]: [] for row in rows}
     for page in pages:
         pages_of[page[0]].append(page)
@@ -239,6 +244,16 @@ async def _copy_some(source: Reader, target: Database, table: Table, numbers: Ba
             target, table, fixed, part, [page for row in part for page in pages_of[row[-1]]]
         )
     return len(rows)
+
+
+async def _copy_chunks(source: Reader, target: Database, requests: dict[str, bytes]) -> None:
+    """References come first and sessions last. So wherever this stops, a tombstone erases all it left."""
+    recipes = {session: recipe for session, each in requests.items() if (recipe := Recipe.decode(each))}
+    if refs := [ref for each in recipes.items() for ref in chunks.refs_of(*each)]:
+        await target.transact(chunks.referring(refs))
+    for recipe in recipes.values():
+        for part in _parts(await chunks.lacked_by(target, source, recipe)):
+            await target.transact(chunks.adding(part))
 
 
 async def _write_sessions(

@@ -3,13 +3,15 @@
 import contextlib
 import struct
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
 
 from enbanc.domain.roster import Roster
 from enbanc.store.database import Batch, Reader
-from enbanc.store.tables import segments
+from enbanc.store.tables import chunks, segments
+from enbanc.store.tables.recipes import Recipe
 
 _AT_ONCE = 200
 _SESSIONS = "sessions AS s LEFT JOIN live ON live.id = s.id"
@@ -68,7 +70,7 @@ async def spoilt(later: Reader, backup: Reader, same_store: bool, *, sessions: b
     ):
         then, after = await _texts(backup, rows), rows[-1][0]
         for session, text in (await _texts(later, rows)).items():
-            if text.spoils(then[session], same_store=same_store):
+            if text.spoils(then[session], same_store=same_store) or await _lacks_chunks(later, backup, text):
                 return f"session {session}"
     in_use = set()
     for name, content in await backup.read("SELECT id, content FROM rosters"):
@@ -82,6 +84,13 @@ async def spoilt(later: Reader, backup: Reader, same_store: bool, *, sessions: b
         if (found or same_store or name in in_use) and found != await backup.read(sql, name):
             return f"tokenizer {name}"
     return None
+
+
+async def _lacks_chunks(later: Reader, backup: Reader, text: _Text) -> bool:
+    if (recipe := Recipe.decode(text.request)) is None:
+        return False
+    now, then = [await chunks.read(each, chain(*recipe.addresses())) for each in (later, backup)]
+    return not set(then) <= set(now)
 
 
 def _roster(content: bytes) -> Roster | None:

@@ -7,6 +7,7 @@ import contextlib
 import enum
 import math
 from collections.abc import AsyncIterator, Sequence
+from itertools import chain
 from typing import NamedTuple, cast
 
 from enbanc.domain.spelling import term_key
@@ -19,7 +20,9 @@ from enbanc.store.integrity.inventory import ranges, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import open_store
+from enbanc.store.tables import chunks
 from enbanc.store.tables.batch_ids import IS_SESSION
+from enbanc.store.tables.recipes import Recipe
 from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, referring
 from enbanc.store.tables.sessions import Sessions, lock_for
 from enbanc.store.tables.uptime import Uptime
@@ -180,7 +183,7 @@ class Undeleter:
         insert = f"""INSERT INTO sessions ({", ".join(row)}) SELECT * FROM {{batch}} WHERE TRUE
                      ON CONFLICT DO NOTHING RETURNING 1"""
         scopes = _split(row["scopes"])
-        return lock_for(name, user, scopes, row["once"]), [
+        return lock_for(name, user, scopes, row["once"], row["packs"]), [
             Statement("INSERT INTO undeletions VALUES ($1, $2) ON CONFLICT DO NOTHING", session[:2]),
             Statement(f"DELETE FROM expiries WHERE {same('id', '$1')}", (name,)),
             Statement(f"DELETE FROM tombstones WHERE {same('id', '$1')}", (name,)),
@@ -193,7 +196,15 @@ class Undeleter:
                 Batch("start INTEGER, stop INTEGER, data {blob}", pages),
             ),
             *await self._referring(name, user, scopes),
+            *(await self._holding(name, row["request"]) if row["packs"] else ()),
         ]
+
+    async def _holding(self, session: str, request: bytes) -> list[Statement]:
+        """It brings all its chunks, since any that the store has may be erased before the write."""
+        recipe = Recipe.decode(request)
+        assert recipe  # `find` has read it.
+        rows = await chunks.read(self._copy, chain(*recipe.addresses()))
+        return chunks.holding(chunks.refs_of(session, recipe), rows)
 
     async def _referring(self, session: str, user: str, scopes: list[str]) -> list[Statement]:
         if not scopes:

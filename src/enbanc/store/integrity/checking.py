@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Sequence
 from enbanc.store.backup.stamps import DAMAGE
 from enbanc.store.database import Batch, Database, Reader, Row, Value
 from enbanc.store.errors import Damaged
-from enbanc.store.integrity import lost_scopes, missed_writes, values
+from enbanc.store.integrity import lost_chunks, lost_scopes, missed_writes, values
 from enbanc.store.integrity.inventory import Loss, absent, lost_entries, ranges, same
 from enbanc.store.migrations.inventory import LISTED
 from enbanc.store.tables.registry import Registry
@@ -65,6 +65,8 @@ async def _parts(database: Reader) -> AsyncIterator[list[Loss]]:
     async for ends in ranges(database, "sessions", "id"):
         yield [Loss(*row) for row in await database.read(_SESSIONS, *ends)]
     async for some in lost_scopes.losses(database):
+        yield some
+    async for some in lost_chunks.losses(database):
         yield some
     for table, (key, _, _) in LISTED.items():
         sql = f"SELECT {key} FROM {unlisted(table)} AND {key} > $1 AND {key} <= $2"

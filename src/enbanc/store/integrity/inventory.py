@@ -26,6 +26,9 @@ _NOUNS = {
     "scopes": "the hidden terms of one matter or draft of user",
     "choice_versions": "the count of the choices of user",
     "session_scopes": "the reference to the hidden terms of session",
+    "chunks": "part of the prompt of session",
+    "chunk_refs": "the reference to the prompt of session",
+    "erasure": "the erasure of a deleted prompt of user",
     "batches": "batch",
     "batch_results": "the result",
     "file_pieces": "the part of a line",
@@ -44,7 +47,7 @@ class Loss(NamedTuple):
     id: str
 
     def __str__(self) -> str:
-        name = self.id.partition(" ")[0] if self.kind == "scopes" else self.id
+        name = self.id.partition(" ")[0] if self.kind in ("scopes", "erasure") else self.id
         return f"{_NOUNS.get(self.kind) or self.kind.removesuffix('s')} {name}"
 
     def error(self) -> Damaged:

@@ -9,7 +9,9 @@ from typing import NamedTuple
 
 from enbanc.store.database import Database, Reader, Statement
 from enbanc.store.integrity.inventory import Loss, ranges, same
+from enbanc.store.migrations.chunks import IS_REF
 from enbanc.store.migrations.inventory import REFERENCE
+from enbanc.store.tables.scopes import lock_of
 
 
 class _Write(NamedTuple):
@@ -26,8 +28,9 @@ _PART = "r.id > $1 AND r.id <= $2"
 _LEFT = f"""SELECT id FROM tombstones AS r WHERE {_PART} AND coalesce(
             (SELECT 1 FROM sessions WHERE {same("id", "r.id")} LIMIT 1),
             (SELECT 1 FROM session_scopes WHERE {same("session_id", "r.id")} LIMIT 1),
-            (SELECT 1 FROM inventory WHERE {same("id", "r.id")} AND (kind = 'sessions' OR {REFERENCE})
-             LIMIT 1)) IS NOT NULL"""
+            (SELECT 1 FROM chunk_refs WHERE {same("session_id", "r.id")} LIMIT 1),
+            (SELECT 1 FROM inventory WHERE {same("id", "r.id")}
+             AND (kind = 'sessions' OR {REFERENCE} OR {IS_REF}) LIMIT 1)) IS NOT NULL"""
 KINDS = "deletion", *_WRITES
 
 
@@ -63,11 +66,16 @@ async def repeat(database: Database, loss: Loss) -> None:
 async def _delete(database: Database, session: str) -> None:
     """A new tombstone erases its session."""
     this = same("id", "$1")
+    users = await database.read(
+        f"""SELECT user_id FROM chunk_refs WHERE {same("session_id", "$1")}
+            UNION SELECT user_id FROM inventory WHERE {this} AND user_id IS NOT NULL""",
+        session,
+    )
     for row in await database.read(
         f"SELECT id, number, once, deleted_at FROM tombstones WHERE {this}", session
     ):
         await database.transact(
             Statement(f"DELETE FROM tombstones WHERE {this}", (session,)),
             Statement("INSERT INTO tombstones (id, number, once, deleted_at) VALUES ($1, $2, $3, $4)", row),
-            lock="tombstones",
+            lock=lock_of(users[0][0]) if users else "tombstones",
         )

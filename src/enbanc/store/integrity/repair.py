@@ -14,7 +14,7 @@ from enbanc.store.backup.copying import batch_of
 from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, why_closed
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.errors import Damaged, StoreError
-from enbanc.store.integrity import checking, lost_scopes, missed_writes, values
+from enbanc.store.integrity import checking, lost_chunks, lost_scopes, missed_writes, values
 from enbanc.store.integrity.inventory import Loss, absent, same, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
@@ -107,6 +107,7 @@ async def merge_from(database: Database, copy: Reader | None, left: Sequence[Los
             *LISTED,
             "live",
             "pages",
+            *lost_chunks.KINDS,
             "search_words",
             "search_blocks",
             "session_scopes",
@@ -136,7 +137,7 @@ async def write_off(address: str | Path) -> list[Loss]:
         for kind, name in given_up:
             if kind == "live":
                 await _reopen(database, name, 0, None, b"", 0.0)
-            elif kind in ("sessions", "pages"):
+            elif kind in ("sessions", "pages", "chunks"):
                 await Sessions(database).delete(name)
             elif kind == "scopes":
                 await lost_scopes.give_up(database, name)
@@ -147,7 +148,7 @@ async def write_off(address: str | Path) -> list[Loss]:
 
 
 def tables_of(losses: Iterable[Loss]) -> set[str]:
-    kinds = {loss.kind for loss in losses}.difference(missed_writes.KINDS)
+    kinds = {loss.kind for loss in losses}.difference(missed_writes.KINDS, ["erasure"])
     return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
 
 
@@ -172,6 +173,8 @@ async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
         await _list_again(database, *name.split(" ", 1))
     elif kind in LISTED:
         await _insert(database, copy, kind, name)
+    elif kind in lost_chunks.KINDS:
+        await lost_chunks.mend(database, copy, loss)
     elif kind == "session_scopes":
         await lost_scopes.refer_again(database, name)
     elif kind == "scopes" and copy is not None:

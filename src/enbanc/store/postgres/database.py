@@ -36,6 +36,7 @@ _DIALECT = {
     "generated": "STORED",
     "for_share": "FOR SHARE",
     "rewritten_often": "WITH (fillfactor = 30)",
+    "unsplit": "WITH (toast_tuple_target = 8160)",  # A row that fits a page is never kept in pieces.
     "random_bytes": "uuid_send(gen_random_uuid())",
     "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",
     "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",

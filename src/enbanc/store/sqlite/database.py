@@ -38,6 +38,7 @@ _DIALECT = {
     "generated": "VIRTUAL",
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
+    "unsplit": "",
     "random_bytes": "randomblob(16)",
     "tables": "(SELECT name FROM sqlite_master WHERE type = 'table')",
     "number_sessions_after": """REPLACE INTO sqlite_sequence (rowid, name, seq)

@@ -3,6 +3,7 @@
 `search_words` has a row for every session. Once the session has ended, a gateway writes its distinct words
 there. A user's written rows are sealed into blocks, each with a Bloom filter of every run of up to four
 characters in its words. A search reads the user's filters, and then only the blocks that they leave in.
+The words of a long prompt are kept with its chunks, and its row has only those that they lack.
 """
 
 import asyncio
@@ -11,8 +12,9 @@ import zlib
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from enbanc.store.database import Batch, Database, Value
+from enbanc.store.database import Batch, Database, Row, Value
 from enbanc.store.integrity.inventory import lost, read_whole, same
+from enbanc.store.tables import chunks
 from enbanc.store.tables.sessions import is_prefill, number_of
 
 BLOCK = 64
@@ -35,6 +37,7 @@ class Unread(NamedTuple):
     user: str
     number: int
     session: str
+    packs: int | None
 
 
 class Scan:
@@ -62,13 +65,12 @@ class Scan:
                 f"SELECT coalesce({number_of('$1')}, 0)", self._before
             )
             self._before = None
-        holds = " AND ".join(f"{{position}}(words, ${n}) > 0" for n, _ in enumerate(self._words, 4))
         arguments: list[Value] = [self._user, self._below, self._matter, *self._words]
         reached = f"(SELECT CASE WHEN count(*) < {_ROWS_AT_ONCE} THEN 0 ELSE min(session) END FROM found)"
         passed = f"i.user_id = $1 AND i.number < $2 AND i.number >= {reached}"
         rows = await read_whole(
             self._database,
-            f"""SELECT session, CASE WHEN words IS NULL OR {holds} THEN (
+            f"""SELECT session, CASE WHEN words IS NULL OR {_holds(len(self._words))} THEN (
                     SELECT id FROM sessions WHERE {same("number", "session")} AND user_id = $1
                     AND matter = coalesce($3, matter) AND NOT {is_prefill("id")}) END
                 FROM search_words
@@ -109,7 +111,7 @@ class SearchIndex:
 
     async def unread(self, after: Unread | None, limit: int) -> list[Unread]:
         rows = await self._database.read(
-            f"""SELECT w.user_id, w.session, s.id FROM search_words AS w CROSS JOIN sessions AS s
+            f"""SELECT w.user_id, w.session, s.id, s.packs FROM search_words AS w CROSS JOIN sessions AS s
                 WHERE w.block = {_UNREAD} AND (w.user_id, w.session) > ($1, $2)
                       AND {same("s.number", "w.session")} AND s.finish_reason IS NOT NULL
                 ORDER BY w.user_id, w.session LIMIT $3""",
@@ -120,10 +122,15 @@ class SearchIndex:
 
     async def add(self, read: Sequence[tuple[Unread, str]]) -> None:
         """Saves each session's `distinct_words`, and seals the blocks that this completes."""
+        rows = []
+        for each, words in read:
+            if held := await self._chunks_words(each.number) if each.packs else []:
+                words = await asyncio.to_thread(_others, words, held)
+            rows.append((each.number, words, len(held)))
         await self._database.write(
-            f"""UPDATE search_words SET words = batch.words, block = {_LOOSE} FROM {{batch}}
-                WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} = {_UNREAD}""",
-            batch=Batch("id BIGINT, words TEXT", [(each.number, words) for each, words in read]),
+            f"""UPDATE search_words SET words = batch.words, chunks = batch.chunks, block = {_LOOSE}
+                FROM {{batch}} WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} = {_UNREAD}""",
+            batch=Batch("id BIGINT, words TEXT, chunks INTEGER", rows),
         )
         for (user,) in await self._database.read(
             f"""SELECT user_id FROM search_words WHERE block = {_LOOSE}
@@ -132,17 +139,28 @@ class SearchIndex:
         ):
             await self._seal(user)
 
+    async def _chunks_words(self, number: int) -> list[str]:
+        return [row[0] for row in await self._database.read(f"SELECT chunks.words {_held('$1')}", number)]
+
+    async def _filter_of(self, rows: Sequence[Row]) -> bytes:
+        texts = {words for _, words, _ in rows}
+        for number, _, count in rows:
+            texts.update(held := await self._chunks_words(number) if count else [])
+            if len(held) < count:  # Some are lost, so it may rule nothing out.
+                return b"\xff" * (_FILTER_BITS // 8)
+        return await asyncio.to_thread(lambda: _filter(_all_runs(texts)))
+
     async def _seal(self, user: str) -> None:
         """The filter is saved first, so no row is ever in a block that lacks one."""
         rows = await self._database.read(
-            f"""SELECT session, words FROM search_words WHERE block = {_LOOSE} AND user_id = $1
+            f"""SELECT session, words, chunks FROM search_words WHERE block = {_LOOSE} AND user_id = $1
                 ORDER BY session LIMIT {BLOCK}""",
             user,
         )
         if len(rows) < BLOCK:  # another gateway has sealed them since they were counted
             return
         block = 1 + secrets.randbits(62)
-        bits = await asyncio.to_thread(lambda: _filter(_all_runs(words for _, words in rows)))
+        bits = await self._filter_of(rows)
         await self._database.write(
             "INSERT INTO search_blocks VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", user, block, bits
         )
@@ -150,11 +168,31 @@ class SearchIndex:
             f"""UPDATE search_words SET block = $1 FROM {{batch}}
                 WHERE {_IN_BATCH} AND {_BLOCK_UNINDEXED} IN ({_LOOSE}, $1) RETURNING 1""",
             block,
-            batch=Batch("id BIGINT", [(session,) for session, _ in rows]),
+            batch=Batch("id BIGINT", [(session,) for session, *_ in rows]),
         ):  # another gateway sealed them all first
             await self._database.write(
                 "DELETE FROM search_blocks WHERE user_id = $1 AND block = $2", user, block
             )
+
+
+def _held(number: str) -> str:
+    return f"""FROM sessions AS s CROSS JOIN chunk_refs AS r CROSS JOIN chunks
+               WHERE {same("s.number", number)} AND {same("r.session_id", "s.id")} AND {chunks.of("r")}"""
+
+
+def _holds(count: int) -> str:
+    """SQL for whether a row may hold so many words, from $4 on. It may if one of its chunks is lost."""
+    tests = [f"{{position}}(?.words, ${n}) > 0" for n in range(4, 4 + count)]
+    own = [test.replace("?", "search_words") for test in tests]
+    shared = [f"count(CASE WHEN {test.replace('?', 'chunks')} THEN 1 END) > 0" for test in tests]
+    either = " AND ".join(f"({one} OR {other})" for one, other in zip(own, shared, strict=True))
+    return f"""CASE WHEN search_words.chunks = 0 THEN {" AND ".join(own)} ELSE (
+               SELECT count(*) < search_words.chunks OR {either} {_held("search_words.session")}) END"""
+
+
+def _others(words: str, held: list[str]) -> str:
+    known = {word for text in held for word in text.split()}
+    return " ".join(word for word in words.split() if word not in known)
 
 
 def _longest_runs(word: str) -> list[str]:

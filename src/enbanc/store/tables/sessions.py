@@ -5,18 +5,19 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
 import msgspec
 
-from enbanc.domain.session import PREFILL, FinishReason, NewSession, Session, Span, Transcript
+from enbanc.domain.session import PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same
 from enbanc.store.lookups import Lookups
+from enbanc.store.tables import chunks, recipes, segments
 from enbanc.store.tables import scopes as terms
-from enbanc.store.tables import segments
 from enbanc.store.tables.queue import Ticket
 from enbanc.store.tables.rosters import CURRENT
 from enbanc.store.tables.uptime import MINUTES
@@ -24,7 +25,7 @@ from enbanc.store.tables.uptime import MINUTES
 _COLUMNS = """CASE WHEN s.checksum = {checksum}(s.request) THEN s.request ELSE {no_bytes} END,
               s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
               live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
-              s.number, live.id"""
+              s.packs, s.number, live.id"""
 _SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
 _CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
 _NONE_LOST = [in_batch(lost_row("sessions", "batch.id"))]
@@ -32,7 +33,7 @@ _WITH_OUTPUT = f"""
     SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count), coalesce(live.tail, {{no_bytes}}),
            {_COLUMNS} FROM {_CHOSEN}
     UNION ALL
-    SELECT pages.start, pages.stop, pages.data, NULL, s.id {", NULL" * 10} FROM {{batch}}
+    SELECT pages.start, pages.stop, pages.data, NULL, s.id {", NULL" * 11} FROM {{batch}}
     CROSS JOIN sessions AS s CROSS JOIN pages
     WHERE {same("s.id", "batch.id")} AND {same("pages.session", "s.number")} AND pages.stop > $1
 """
@@ -68,7 +69,7 @@ class Sessions:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._keyed = Lookups(self._ids_by_digest)
-        self._whole = Lookups(self._transcripts)
+        self._from_start = {detail: Lookups(partial(self._transcripts, detail)) for detail in Detail}
 
     async def create(
         self,
@@ -92,34 +93,39 @@ class Sessions:
         scopes = scopes_of(new, conditions.change)
         checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
         roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
+        if recipes.is_long(new):
+            record = await chunks.plan(self._database, session_id, new)
+        else:
+            record = chunks.Plan(msgspec.msgpack.encode(new), None, [])
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
-                 tier, warm, unread, tag, prompt_tokens)
-                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15, $16, $17
+                 tier, warm, unread, tag, prompt_tokens, packs)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15, $16, $17, $18
                 FROM rosters WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             (
                 *checked,
                 new.user,
-                msgspec.msgpack.encode(new),
+                record.request,
                 new.matter,
                 key,
                 owner,
                 ",".join(scopes),
                 *ticket,
                 len(new.prompt),
+                record.packs,
             ),
             guard=True,
         )
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
         guards = [conditions.guard] if conditions.guard else []
-        lock = lock_for(session_id, new.user, scopes, once)
-        if await self._database.transact(*guards, insert, *changes, lock=lock):
+        lock = lock_for(session_id, new.user, scopes, once, record.packs)
+        if await self._database.transact(*guards, insert, *record.statements, *changes, lock=lock):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
         proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
-        for session in await self._find(earlier, proofs, session_id, once):
+        for session in await self._find(Detail.WHOLE, earlier, proofs, session_id, once):
             return session, session.id == session_id
         [(unbarred, valid, usable)] = await read_whole(
             self._database,
@@ -138,16 +144,19 @@ class Sessions:
 
     async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
         """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
-        now, lock = time.time(), lock_for(session, new.user, scopes_of(new, change), None)
+        now, lock = (
+            time.time(),
+            lock_for(session, new.user, scopes_of(new, change), None, recipes.is_long(new)),
+        )
         sql = f"""INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
                  WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1)
                  ON CONFLICT DO NOTHING {EVEN_IF_LATE}"""
         await self._database.transact(Statement(sql, (session, now)), *_burying([session]), lock=lock)
 
-    async def get(self, session: str) -> Session | None:
+    async def get(self, session: str, detail: Detail = Detail.WHOLE) -> Session | None:
         source = f"{_SESSIONS} WHERE {same('s.id', '$1')}"
-        return next(iter(await self._find(source, [lost_row("sessions")], session)), None)
+        return next(iter(await self._find(detail, source, [lost_row("sessions")], session)), None)
 
     async def by_idempotency_key(self, user: str, key: str) -> Session | None:
         return (await self.under_key(user, key))[0]
@@ -165,7 +174,8 @@ class Sessions:
         return bool(await read_whole(self._database, sql, proofs, session, user))
 
     async def get_many(self, sessions: Sequence[str]) -> list[Session]:
-        return await self._find(_CHOSEN, _NONE_LOST, batch=_ids(sessions))
+        """With `Detail.STATE`."""
+        return await self._find(Detail.STATE, _CHOSEN, _NONE_LOST, batch=_ids(sessions))
 
     async def progress(self, sessions: Sequence[str]) -> dict[str, tuple[int, FinishReason | None]]:
         """Each session's count of tokens and finish reason: much lighter than `get_many`."""
@@ -179,15 +189,17 @@ class Sessions:
         """For an answer that counts the open sessions."""
         await require(self._database, lost("live", "i.finish_reason IS NULL"))
 
-    async def read(self, session: str, after: int = 0) -> Transcript | None:
+    async def read(self, session: str, after: int = 0, detail: Detail = Detail.WHOLE) -> Transcript | None:
         """The session and its committed tokens from position `after` on."""
         if after == 0:
-            return await self._whole.get(session)
-        return next(iter(await self.read_many([session], after)), None)
+            return await self._from_start[detail].get(session)
+        return next(iter(await self.read_many([session], after, detail)), None)
 
-    async def read_many(self, sessions: Sequence[str], after: int = 0) -> list[Transcript]:
+    async def read_many(
+        self, sessions: Sequence[str], after: int = 0, detail: Detail = Detail.WHOLE
+    ) -> list[Transcript]:
         transcripts = []
-        for session, first, data in await self._with_output(sessions, after):
+        for session, first, data in await self._with_output(sessions, after, detail):
             start = min(after, session.count)
             tokens = segments.tokens(data)[start - first :]
             transcripts.append(Transcript(session, start, tokens, segments.last_servers(data)))
@@ -195,7 +207,7 @@ class Sessions:
 
     async def provenance(self, session: str) -> list[Span]:
         """Which servers produced each committed token. Raises `NoSuchSession`."""
-        for _, _, data in await self._with_output([session], 0):
+        for _, _, data in await self._with_output([session], 0, Detail.STATE):
             return segments.spans(data)
         raise NoSuchSession(f"there is no session {session}")
 
@@ -207,7 +219,7 @@ class Sessions:
         before: str | None = None,
         matter: str | None = None,
     ) -> list[Session]:
-        """A user's sessions, newest first. `before` is the id of the previous page's last one."""
+        """A user's sessions with `Detail.STATE`, newest first. `before` ended the previous page."""
         arguments: list[Value] = [limit, user, *([] if before is None else [before])]
         below = "" if before is None else f"AND {{0}}.number < {number_of('$3')}"
         below += f" AND NOT {is_prefill('{0}.id')}"
@@ -220,6 +232,7 @@ class Sessions:
             where += f" AND {same('s.matter', f'${len(arguments)}')}"
         reached = "(SELECT CASE WHEN count(*) < $1 THEN 0 ELSE min(number) END FROM found)"
         return await self._find(
+            Detail.STATE,
             f"{_SESSIONS} WHERE {where} ORDER BY s.number DESC LIMIT $1",
             [lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}", gone=gone)],
             *arguments,
@@ -238,7 +251,7 @@ class Sessions:
         """Ends the session if it is open, whoever owns it."""
         sql = f"UPDATE live SET finish_reason = 'cancelled' WHERE {same('id', '$1')} {EVEN_IF_LATE}"
         await self._database.write(sql, session)
-        return await self.get(session)
+        return await self.get(session, Detail.STATE)
 
     async def delete(self, session: str) -> bool:
         """Erases the session and leaves a tombstone. False if there never was such a session.
@@ -247,11 +260,11 @@ class Sessions:
         """
         if await self._erase(same("id", "$1"), session):
             return True
-        await self._database.write(  # Its row may be lost.
-            f"""INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $2
-                FROM inventory WHERE kind = 'sessions' AND {same("id", "$1")} ON CONFLICT DO NOTHING""",
-            *(session, time.time()),
-        )
+        entry = f"inventory WHERE kind = 'sessions' AND {same('id', '$1')}"
+        for (user,) in await self._database.read(f"SELECT user_id FROM {entry}", session):  # Its row is lost.
+            sql = f"""INSERT INTO tombstones (id, number, once, deleted_at) SELECT id, number, once, $2
+                      FROM {entry} ON CONFLICT DO NOTHING"""
+            await self._database.transact(Statement(sql, (session, time.time())), lock=terms.lock_of(user))
         await self._database.write(f"DELETE FROM expiries WHERE {same('id', '$1')}", session)
         return await self.deleted_at(session) is not None
 
@@ -286,13 +299,13 @@ class Sessions:
 
     async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
-            f"SELECT id, user_id, scopes, once FROM sessions WHERE {where}", *arguments
+            f"SELECT id, user_id, scopes, once, packs FROM sessions WHERE {where}", *arguments
         )
-        groups: defaultdict[str, list[str]] = defaultdict(list)
-        for row in found:
-            groups[lock_for(*row)].append(row[0])
+        groups: defaultdict[tuple[str, str], list[str]] = defaultdict(list)
+        for row in found:  # A long prompt gets a write of its own, so that no commit waits long.
+            groups[lock_for(*row), row[0] if row[-1] else ""].append(row[0])
         erased = 0
-        for lock, sessions in groups.items():
+        for (lock, _), sessions in groups.items():
             writes = [Statement(_EXPIRING, batch=_ids(sessions))] * expired + _burying(sessions)
             erased += len((await self._database.transact(*writes, lock=lock) or [()])[-1])
         return erased
@@ -320,18 +333,39 @@ class Sessions:
         )
         return {row[0]: (row[1], row[2]) for row in rows}
 
-    async def _transcripts(self, sessions: list[str]) -> dict[str, Transcript]:
-        return {transcript.session.id: transcript for transcript in await self.read_many(sessions)}
+    async def _transcripts(self, detail: Detail, sessions: list[str]) -> dict[str, Transcript]:
+        return {each.session.id: each for each in await self.read_many(sessions, 0, detail)}
 
     async def _find(
-        self, source: str, proofs: Sequence[str], *arguments: Value, batch: Batch | None = None
+        self,
+        detail: Detail,
+        source: str,
+        proofs: Sequence[str],
+        *arguments: Value,
+        batch: Batch | None = None,
     ) -> list[Session]:
         """The newest first."""
         sql = f"SELECT {_COLUMNS} FROM {source}"
         rows = await read_whole(self._database, sql, proofs, *arguments, batch=batch)
-        return [_session(row) for row in sorted(rows, key=lambda row: -row[-2])]
+        return await self._sessions(sorted(rows, key=lambda row: -row[-2]), detail)
 
-    async def _with_output(self, sessions: Sequence[str], after: int) -> list[tuple[Session, int, bytes]]:
+    async def _sessions(self, rows: Sequence[Row], detail: Detail) -> list[Session]:
+        """One that is deleted before its chunks are read is left out."""
+        long = {row[1]: _recipe(row) for row in rows if row[-3] is not None}
+        joined = await chunks.join(self._database, list(long.values()), detail) if long else []
+        records, sessions = dict(zip(long, joined, strict=True)), []
+        for row in rows:
+            if (name := row[1]) not in long:
+                sessions.append(_session(row, _decode(_request(row))))
+            elif new := records[name]:
+                sessions.append(_session(row, new, long[name].preview * (detail is Detail.STATE)))
+            elif await self.deleted_at(name) is None:
+                raise Loss("chunks", name).error()
+        return sessions
+
+    async def _with_output(
+        self, sessions: Sequence[str], after: int, detail: Detail
+    ) -> list[tuple[Session, int, bytes]]:
         """Each session, a position at or before `after`, and its segments from there."""
         pages: defaultdict[str, list[Row]] = defaultdict(list)
         if sessions:
@@ -339,12 +373,13 @@ class Sessions:
                 self._database, _WITH_OUTPUT, _NONE_LOST, after, batch=_ids(sessions)
             ):
                 pages[row[4]].append(row)
-        return [_joined(rows, after) for rows in pages.values()]
+        for rows in pages.values():
+            rows.sort(key=lambda row: (row[3] is not None, row[0]))
+        found = await self._sessions([rows[-1][3:] for rows in pages.values()], detail)
+        return [_joined(session, pages[session.id], after) for session in found]
 
 
-def _joined(rows: list[Row], after: int) -> tuple[Session, int, bytes]:
-    rows.sort(key=lambda row: (row[3] is not None, row[0]))
-    session = _session(rows[-1][3:])
+def _joined(session: Session, rows: list[Row], after: int) -> tuple[Session, int, bytes]:
     if rows[0][0] > after or any(one[1] != following[0] for one, following in pairwise(rows)):
         raise Loss("pages", session.id).error()
     return session, rows[0][0], b"".join(row[2] for row in rows)
@@ -376,9 +411,9 @@ def scopes_of(new: NewSession, change: terms.Change | None) -> list[str]:
     return list(change.revisions) if change else [terms.matter_key(new.matter)] if new.matter else []
 
 
-def lock_for(session: str, user: str, scopes: Sequence[str], once: bytes | None) -> str:
-    """Keeps a session's deletion apart from any write that would make it, or that would keep its scopes."""
-    return terms.lock_of(user) if scopes else once.hex() if once else session
+def lock_for(session: str, user: str, scopes: Sequence[str], once: bytes | None, packs: int | None) -> str:
+    """Keeps a session's deletion apart from any write that would make it, or keep its scopes or chunks."""
+    return terms.lock_of(user) if scopes or packs else once.hex() if once else session
 
 
 def _burying(sessions: Sequence[str]) -> list[Statement]:
@@ -409,12 +444,24 @@ _PROGRESS = (
 _decode = msgspec.msgpack.Decoder(NewSession).decode
 
 
-def _session(row: Row) -> Session:
-    request, *progress, _, live = row
-    if not request:
+def _request(row: Row) -> bytes:
+    if not row[0]:
         raise Loss("sessions", row[1]).error()
+    return bytes(row[0])
+
+
+def _recipe(row: Row) -> recipes.Recipe:
+    if (recipe := recipes.Recipe.decode(row[0])) is None:
+        raise Loss("sessions", row[1]).error()
+    return recipe
+
+
+def _session(row: Row, new: NewSession, preview: str = "") -> Session:
+    _, *progress, _, _, live = row
     _require_live(row[1], row[7], live)
-    return Session(**msgspec.structs.asdict(_decode(request)), **dict(zip(_PROGRESS, progress, strict=True)))
+    return Session(
+        **msgspec.structs.asdict(new), **dict(zip(_PROGRESS, progress, strict=True)), stored_preview=preview
+    )
 
 
 def _ids(sessions: Sequence[str]) -> Batch:
