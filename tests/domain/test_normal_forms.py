@@ -4,6 +4,7 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from enbanc.domain import search
 from enbanc.domain.normal_forms import composed, decomposed
 from enbanc.domain.prompts import tidy
 from enbanc.domain.search import fold
@@ -43,3 +44,8 @@ def test_no_long_run_of_accents_is_sorted(work, run, monkeypatch):
     monkeypatch.setattr(unicodedata, "normalize", watched)
     work("\u2581a" + run * 1000)
     assert longest[0] < 200
+
+
+def test_folding_only_what_is_not_ascii_changes_nothing() -> None:
+    text = "A".join(map(chr, range(0x20000)))
+    assert search.fold(text) == search._fold(text)

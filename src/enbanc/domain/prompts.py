@@ -16,6 +16,7 @@ _MARKS = "\u034f\u061c\u200c\u200d\u200e\u200f\u202a\u202b\u202c\u202d\u202e\u20
 _FILLERS = "\u115f\u1160\u2800\u3164\uffa0\ufffc"
 """Characters that draw nothing. U+FFFC is what a pasted picture or field leaves behind."""
 _CONTROLS = "".join(map(chr, [*range(0x20), *range(0x7F, 0xA0), *range(0x206A, 0x2070)]))
+_PRINTABLE = bytes(range(0x20, 0x7F))
 _BLANKS = _SPACES + _MARKS + _FILLERS + _CONTROLS
 
 
@@ -32,8 +33,9 @@ def tidy(text: str) -> str:
 
 
 def _tidy_once(given: str) -> str:
-    text = _MEANINGLESS.sub("", given)
-    if _SELECTOR.search(text):
+    rare = given.encode(errors="ignore").translate(None, _PRINTABLE).decode()  # It is far quicker to search.
+    text = _MEANINGLESS.sub("", given) if _MEANINGLESS.search(rare) else given
+    if _SELECTOR.search(rare):
         text = _STRAY_SELECTORS.sub("", text)
     for line_end in _LINE_ENDS:
         text = text.replace(line_end, "\n")

@@ -14,6 +14,7 @@ _CONTEXT = 80
 """Characters shown on each side of a match."""
 _IGNORED = re.compile("[\0\u00ad\u0300-\u036f\u200b-\u200f\u202a-\u202e\u2060-\u2069\ufe00-\ufe0f\ufeff]")
 """Accents, once decomposed, and characters that take no room on a page."""
+_NOT_PLAIN = re.compile(rb"([\0`\x80-\xff][\0`\x80-\xff]*)")
 _PLAIN = {"'": "‘’‚‛ʼ′`", '"': "“”„‟«»", "-": "‐‒–—―−"}
 _PART_OF_A_WORD = "#%&@§¶‰"
 """Unicode calls these punctuation, but 15% is not 15."""
@@ -29,6 +30,14 @@ class Match(msgspec.Struct, frozen=True):
 
 def fold(text: str) -> str:
     """One spelling for all that read alike. `fold(a + b)` is as long as `fold(a) + fold(b)`."""
+    parts = _NOT_PLAIN.split(text.encode(errors="surrogatepass").lower())
+    # Most of a contract is ASCII, which needs no more than that. The rest is folded in one go.
+    rest = _fold(b"\n".join(parts[1::2]).decode(errors="surrogatepass"))
+    parts[1::2] = rest.encode(errors="surrogatepass").split(b"\n")[: len(parts) // 2]
+    return b"".join(parts).decode(errors="surrogatepass")
+
+
+def _fold(text: str) -> str:
     text = _IGNORED.sub("", decomposed(decomposed(text).casefold()))
     for stroked, plain in STROKED.items():
         text = text.replace(stroked, plain)

@@ -162,7 +162,7 @@ class Tokenizer(ABC):
             )
 
     def _spell(self, tokens: Iterable[int]) -> str:
-        return b"".join([self.pieces[token] for token in tokens]).decode(errors=INVALID_BYTES)
+        return b"".join(map(self.pieces.__getitem__, tokens)).decode(errors=INVALID_BYTES)
 
 
 class SentencePiece(Tokenizer):
