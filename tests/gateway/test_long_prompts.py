@@ -8,12 +8,14 @@ from pathlib import Path
 import pytest
 import tokenizers
 
+from enbanc.coordinator.audit.records import examine
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.domain.turn import Turn
 from enbanc.gateway.starting import token_cache
 from enbanc.gateway.starting.token_cache import TokenCache
 from enbanc.models.card import load_tokenizer
 from enbanc.models.standins import held_out_documents, standin_tokenizer
+from enbanc.store.tables import recipes
 from tests.gateway.contracts import contract
 from tests.gateway.rig import Rig
 from tests.models.tiny import add_conventions, byte_level_tokenizer, save_tokenizer
@@ -128,3 +130,32 @@ async def test_megabytes_are_refused_unread(rig: Rig, split_lengths: list[int]) 
     assert sum(split_lengths) < 1_600_000
     assert len(words) - cut > 15_000
     await rig.user.create(" ".join(words[cut:]))
+
+
+async def test_a_prompt_in_chunks_gives_the_answers_of_one_that_is_kept_whole(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    text = "Zed and Party 7 agree.\n\n" + "the rent is due on each quarter day. " * 500
+    fields = {"clause_start": len(text), "mask": {"hide": ["Zed"]}, "seed": 1, "stop_at_clause_end": True}
+
+    async def answers() -> str:
+        user = await rig.client("Ada")
+        name = await user.create(f"{text}The fee that", **fields)
+        [mask] = (await user.get(f"/v1/sessions/{name}"))["masking"]["masks"]
+        await rig.puppet.commit(name, rig.spell(f"{mask['placeholder']} owes Party 7 and Party 8"))
+        path = f"/v1/sessions/{name}"
+        said = [await user.call("POST", f"{path}/cancel")]
+        said += [await user.get(path + end) for end in ("?prompt=0", "/passages", "/redline", "/provenance")]
+        said += [await user.get("/v1/sessions", q=query) for query in ("", "agree owes")]
+        said += [await user.get(f"/v1/responses/{name}")]
+        said += [await user.call("POST", "/v1/masks", json={"prompt": "Zed pays", "parent": name})]
+        async with user.stream(name) as stream:
+            said += await stream.rest()
+        assert said[1]["text"] == " Zed owes Party 7 and Party 8"
+        assert (await examine(rig.store, name)).session.prompt == said[0]["prompt_token_ids"]
+        return re.sub(rf"{name}|'created_at': [\d.]+|'slow_reason': (None|'.*?'|\".*?\")", "", repr(said))
+
+    in_chunks = await answers()
+    assert await rig.store.database.read("SELECT 1 FROM chunks")
+    monkeypatch.setattr(recipes, "LONG", 10**9)
+    assert await answers() == in_chunks

@@ -10,6 +10,7 @@ from enbanc.store.integrity import checking, repair
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.tables.accounts import key_id
+from enbanc.store.tables.recipes import LONG
 from enbanc.store.tables.scopes import NEW, Change, Choice
 from enbanc.store.tables.sessions import Conditions
 from enbanc.store.tables.standing import ServerId, Standings
@@ -43,7 +44,7 @@ async def furnish(store: Store, name: str) -> list[Write]:
 
     async def draft(family: str, revision: int = 0) -> str:
         change = Change({family: revision}, [Choice((name,), NEW)], {name: "person"})
-        new = request(user=name, roster=theirs.id)
+        new = request(user=name, roster=theirs.id, prompt=[ord(family[-1])] * LONG)
         return (await sessions.create(new, owner="one", conditions=Conditions(change=change)))[0].id
 
     own: dict[str, str] = {}
