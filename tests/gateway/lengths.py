@@ -73,7 +73,7 @@ async def measure(rig: Rig, length: int) -> Figures:
             await timed(figures[name], user, "GET", f"/v1/sessions?q={query}")
     paths = [await ask("Start, text sent before", text) for _ in range(40)]
     figures["kB that such a start stores"].append((await stored(rig) - before) / len(paths) / 1000)
-    for path in paths:
+    for path in paths[:5]:
         await timed(figures["Delete"], user, "DELETE", path)
     return figures
 

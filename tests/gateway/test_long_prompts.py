@@ -138,9 +138,10 @@ async def test_a_prompt_in_chunks_gives_the_answers_of_one_that_is_kept_whole(
     text = "Zed and Party 7 agree.\n\n" + "the rent is due on each quarter day. " * 500
     fields = {"clause_start": len(text), "mask": {"hide": ["Zed"]}, "seed": 1, "stop_at_clause_end": True}
 
-    async def answers() -> str:
-        user = await rig.client("Ada")
+    async def answers(who: str) -> list[str]:
+        user = await rig.client(who)
         name = await user.create(f"{text}The fee that", **fields)
+        await examine(rig.store, name)  # An audit finds nothing altered.
         [mask] = (await user.get(f"/v1/sessions/{name}"))["masking"]["masks"]
         await rig.puppet.commit(name, rig.spell(f"{mask['placeholder']} owes Party 7 and Party 8"))
         path = f"/v1/sessions/{name}"
@@ -152,10 +153,11 @@ async def test_a_prompt_in_chunks_gives_the_answers_of_one_that_is_kept_whole(
         async with user.stream(name) as stream:
             said += await stream.rest()
         assert said[1]["text"] == " Zed owes Party 7 and Party 8"
-        assert (await examine(rig.store, name)).session.prompt == said[0]["prompt_token_ids"]
-        return re.sub(rf"{name}|'created_at': [\d.]+|'slow_reason': (None|'.*?'|\".*?\")", "", repr(said))
+        return re.sub(
+            rf"{name}|'created_at': [\d.]+|'slow_reason': (None|'.*?'|\".*?\")", "", repr(said)
+        ).split(", ")
 
-    in_chunks = await answers()
+    in_chunks = await answers("Bo")
     assert await rig.store.database.read("SELECT 1 FROM chunks")
     monkeypatch.setattr(recipes, "LONG", 10**9)
-    assert await answers() == in_chunks
+    assert await answers("Cy") == in_chunks

@@ -6,6 +6,7 @@ import fcntl
 import json
 import math
 import os
+import random
 import shutil
 import signal
 import sqlite3
@@ -1073,7 +1074,9 @@ async def test_no_write_of_a_restore_or_move_is_too_large_for_a_thin_link(
     old: Store, address: str, monkeypatch: pytest.MonkeyPatch, command: str
 ) -> None:
     """A write has 15 s, in which 1 Mbit/s carries under 2 MB."""
-    sessions = [await create(old, prompt=[30_000] * 40_000) for _ in range(20)]
+    sessions = [
+        await create(old, prompt=random.Random(n).choices(range(30_000), k=40_000)) for n in range(20)
+    ]
     for n, session in enumerate(sessions):
         await old.ledger.append([append(session, 0, [n] * 200, finish_reason="length")])
         await old.precedents.publish(f"Lease {n}", "The tenant shall pay. " * 4500)

@@ -96,7 +96,7 @@ async def test_what_is_deleted_lives_on_in_no_file(desk: Desk) -> None:
     lines = [*(line(name, RESPONSES, input=text) for name, text in asked.items()), line("ibises")]
     batch = await desk.run(lines, RESPONSES)
     first, second = await desk.records(batch.output_file_id)
-    assert await holders_of(store, "heron") >= {"file_pieces", "sessions"}
+    assert await holders_of(store, "heron") >= {"file_pieces", "chunks"}
     await desk.api.responses.delete(first["response"]["body"]["id"])
     assert not await holders_of(store, "heron")
     assert await desk.content(batch.input_file_id) == b"".join(lines[1:])
