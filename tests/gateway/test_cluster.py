@@ -64,5 +64,5 @@ async def test_an_automatic_seed_replays_after_a_trip_through_floats(user: Clien
 
 
 async def test_the_longest_prompt_is_written_on(user: Client) -> None:
-    session = await write(user, "the " * 16_382 + "the", max_tokens=5)
-    assert (session["prompt_tokens"], session["count"]) == (16_384, 5)
+    session = await write(user, "the " * 127_998 + "the", max_tokens=5)
+    assert (session["prompt_tokens"], session["count"]) == (128_000, 5)

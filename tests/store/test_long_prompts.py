@@ -221,7 +221,10 @@ async def test_losses_are_seen_and_repaired(store: Store, address: str, tmp_path
 
     rows = await store.database.read("SELECT * FROM chunks")
     await lose(store, address, "chunks", "place > 30")
-    assert set(await repair.write_off(address)) == {Loss("chunks", each.id) for each in (second, third)}
+    await lose(store, address, "chunk_refs")
+    lost = {Loss("chunks", each.id) for each in (second, third)}
+    assert await repair.lost_in(store.database, lost, store.database) == lost  # as a copy from the archive
+    assert set(await repair.write_off(address)) == lost
     await store.database.transact(chunks.adding(rows))  # as on a standby whose pages were whole
     assert {loss.kind for loss in await repair.check(address)} == {"erasure"}
     assert (await repair.merge(address, None)).missing == []

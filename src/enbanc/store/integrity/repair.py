@@ -63,12 +63,17 @@ async def lost_in(scratch: Database, wanted: set[Loss], store: Reader) -> set[Lo
             break
     else:
         return wanted
-    parents = {Loss("sessions", name) for kind, name in wanted if kind in ("live", "pages")}
+    parents = {Loss("sessions", name) for kind, name in wanted if kind in ("live", "pages", "chunks")}
     if hiding := parents.intersection(found) - wanted:
         await scratch.reindex("sessions")
         for kind, name in hiding:
             with contextlib.suppress(Damaged):
                 await _insert(scratch, store, kind, name)
+        found = await checking.losses(scratch)
+    if hiding := {Loss("chunk_refs", name) for kind, name in wanted if kind == "chunks"}.intersection(found):
+        await scratch.reindex("chunk_refs")
+        for loss in hiding:
+            await lost_chunks.mend(scratch, None, loss)
         found = await checking.losses(scratch)
     return wanted.intersection(found)
 
