@@ -21,6 +21,7 @@ from enbanc.store.integrity import repair
 from enbanc.store.postgres.servers import LOST, dial
 from enbanc.wire.identity.credentials import Role
 from tests.gateway.conftest import rig_on
+from tests.gateway.contracts import contract
 from tests.gateway.rig import Rig
 from tests.gateway.test_lost_rows import Read, answer, is_refusal, write
 from tests.replica.test_archive import command
@@ -210,6 +211,15 @@ async def test_long_values_come_back_after_their_blank_pages_were_used_again(tri
     assert lost == {"sessions", "precedents", "scopes"} or seen()
     await recovers(trio, reads, right)
     assert await rig.store.sessions.get(session.id) == session
+
+
+async def test_a_long_prompt_comes_back_after_its_blank_pages_were_used_again(trio: Trio, rig: Rig) -> None:
+    sessions = [await rig.user.create(contract(4000) + words) for words in ("The fee", "The term")]
+    right = await answers(reads := [(rig.user, f"/v1/sessions/{each}", None) for each in sessions])
+    await vacuum(trio, (await trio.healthy())[0], "(FREEZE) chunks, chunk_refs")
+    await spoil(trio, blank, "chunks", "chunk_refs")
+    await (await rig.client("Bob")).create(contract(4000, 1))
+    await recovers(trio, reads, right)
 
 
 def noise(seed: int) -> str:

@@ -124,7 +124,7 @@ class Intake:
 
     def forget(self, user: str) -> None:
         """Drops what is cached of her texts."""
-        self._drafts.masker.detector.cache.forget(user)
+        self._drafts.forget(user)
 
     def abandon(self, cancel: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Cancel sessions soon, whatever becomes of the request that asks."""

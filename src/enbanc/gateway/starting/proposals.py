@@ -18,7 +18,7 @@ from enbanc.domain.request import (
     resolve_tidied,
     tidied,
 )
-from enbanc.domain.session import Detail, NewSession
+from enbanc.domain.session import NewSession
 from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
@@ -62,6 +62,10 @@ class Drafts:
         self._tokenizing, self._cache = Tokenizing(), TokenCache()
         self._token_ids: dict[int, int] = {}
         """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
+
+    def forget(self, user: str) -> None:
+        self.masker.detector.cache.forget(user)
+        self._cache.forget(user)
 
     def close(self) -> None:
         self._tokenizing.close()
@@ -116,7 +120,7 @@ class Drafts:
         sources = Sources()
         referred = request.referred if isinstance(request, ResponseSessionRequest) else ()
         for name in dict.fromkeys(filter(None, (request.parent, request.mask_like, *referred))):
-            draft = await self._store.sessions.read(name, 0, Detail.STATE)
+            draft = await self._store.sessions.read(name)
             if draft is None or draft.session.user != user.id:
                 raise no_such_parent("mask_like" if name == request.mask_like else "parent")
             sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)

@@ -3,21 +3,18 @@
 import hashlib
 import re
 import threading
-import time
 from array import array
-from collections import OrderedDict
 from collections.abc import Iterator
 from itertools import islice
 
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.gateway.masking.cache import Cache
 
 _STRETCH = 2000
 """Characters, at least."""
 _AT_ONCE = 32
 """Stretches in one call. After each, the thread must win the interpreter back from the event loop."""
-_MOST_TOKENS, _ENTRY_TOKENS = 16 << 20, 100
-"""Each takes 4 bytes, and an entry as much as this many."""
-_KEPT_S = 1800.0
+_MOST_BYTES = 64 << 20
 _SAMPLE = 1 << 18
 _BETWEEN_WORDS = re.compile(r"[^\W\d_](?= [^\W\d_])")
 _LEAD = "a"
@@ -35,8 +32,7 @@ class TokenCache:
     """Safe to share between threads. No entry serves two users, so its speed tells her nothing of others."""
 
     def __init__(self) -> None:
-        self._entries = OrderedDict[bytes, tuple[float, "array[int]"]]()
-        self._size = 0
+        self._entries = Cache(_MOST_BYTES)
         self._lock = threading.Lock()
 
     def split(self, user: str, tokenizer: Tokenizer, most: int, text: str) -> list[int]:
@@ -44,35 +40,28 @@ class TokenCache:
         if len(text) < _STRETCH:
             return tokenizer.split_each([text])[0]
         tokens, [lead], stretches = array("I"), tokenizer.split_each([_LEAD]), _stretches(tokenizer, text)
-        skipped, whose = 0, f"{user} {tokenizer.fingerprint} "
+        skipped = 0
         while some := list(islice(stretches, _AT_ONCE)):
             if len(tokens) > most:
                 raise TooManyTokens(tokens.tolist(), text)
-            keys = [hashlib.sha256((whose + each).encode()).digest() for each in some]
-            known = self._recall(keys)
+            keys = [hashlib.sha256((tokenizer.fingerprint + each).encode()).digest() for each in some]
+            with self._lock:
+                known = {key: ids for key in keys if (ids := self._entries.get(user, key))}
             if new := {key: each for key, each in zip(keys, some, strict=True) if key not in known}:
                 _require_few(tokenizer, "".join(new.values()), most, text)
                 split = tokenizer.split_each(list(new.values()))
                 known |= {key: array("I", ids) for key, ids in zip(new, split, strict=True)}
-            self._keep(known)
+                with self._lock:
+                    for key in new:
+                        self._entries.put(user, key, known[key], 4 * len(known[key]))
             for key in keys:
                 tokens += known[key][skipped:]
                 skipped = len(lead)
         return tokens.tolist()
 
-    def _recall(self, keys: list[bytes]) -> dict[bytes, "array[int]"]:
+    def forget(self, user: str) -> None:
         with self._lock:
-            return {key: entry[1] for key in keys if (entry := self._entries.get(key))}
-
-    def _keep(self, used: dict[bytes, "array[int]"]) -> None:
-        entries, now = self._entries, time.monotonic()
-        with self._lock:
-            for key, tokens in used.items():
-                if entries.pop(key, None) is None:
-                    self._size += len(tokens) + _ENTRY_TOKENS
-                entries[key] = now, tokens
-            while entries and (self._size > _MOST_TOKENS or next(iter(entries.values()))[0] < now - _KEPT_S):
-                self._size -= len(entries.popitem(last=False)[1][1]) + _ENTRY_TOKENS
+            self._entries.forget(user)
 
 
 def _stretches(tokenizer: Tokenizer, text: str) -> Iterator[str]:
