@@ -30,7 +30,8 @@ async def between(admin: Connection, low: int, high: int, tables: set[str]) -> l
 
     None if the primary lacks some of that log. It may have a later part.
     """
+    start = low - low % SEGMENT  # PostgreSQL cannot begin in the blank end of a file that was closed early.
     try:
-        return [lsn for (lsn,) in await fetch(admin, _LANDMARKS, low, high, list(tables))]
+        return [lsn for (lsn,) in await fetch(admin, _LANDMARKS, start, high, list(tables))]
     except asyncpg.PostgresError:
         return None
