@@ -24,6 +24,7 @@ APART = {
     "promises/test_reference.py::test_drafts_change_the_speed": 110,
     "promises/test_reference.py::test_penalties": 120,
     "promises/test_reference.py::test_two_thousand_words": 300,
+    "promises/test_slow_parts.py": 150,
     "replica/test_offsite.py::test_a_bucket": 70,
     "replica/test_offsite.py::test_a_folder_catches": 50,
     "simulation/test_fuzz.py::test_no_kernel": 200,

@@ -144,28 +144,6 @@ async def test_a_contradiction_pauses_then_retries_from_the_last_decided_token(d
     assert desk.sessions.paused == {}
 
 
-async def test_a_session_under_way_that_stands_names_the_firms_that_it_awaits(desk: Desk) -> None:
-    await desk.start()
-    desk.engine.step(0)
-    desk.engine.step(2)
-    assert desk.sessions.waiting({}) == {}  # a first token has its place in the queue instead
-    desk.decide(0, 2)
-    await desk.commit()
-    desk.sessions.drop([desk.id])
-    await desk.adopt()
-    for now, waiting in (2, {}), (3.9, {}), (4, {desk.id: ["a", "b"]}):
-        desk.engine.step(now)
-        assert desk.sessions.waiting({}) == waiting
-    assert desk.sessions.waiting({desk.panel.id: ["a"]}) == {desk.id: ["b"]}
-
-
-async def test_so_does_one_that_has_long_had_no_first_token(desk: Desk) -> None:
-    await desk.start()
-    for now, waiting in (0, {}), (29, {}), (30, {desk.id: ["a", "b"]}):
-        desk.engine.step(now)
-        assert desk.sessions.waiting({}) == waiting
-
-
 async def test_a_disclosure_cap_fails_the_session_and_keeps_its_tokens(desk: Desk) -> None:
     await desk.start()
     desk.decide(0, 2)

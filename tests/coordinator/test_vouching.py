@@ -59,7 +59,6 @@ async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court:
     assert named() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence is judged for each roster apart")
 async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
     court: Court, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -83,8 +82,10 @@ async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
     lines[0].heard_at = lines[0].payload_at = lines[1].heard_at = old.now
     monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: old.now))
     feeds = Feeds(lambda _: None, lambda: None, lambda: None)
-    feeds.live = {Feed(): msgspec.structs.replace(coordinator._status(), fit=True)}
+    well: dict[str, list[str]] = {old.roster.id: [], new.roster.id: []}
+    idle = Status("idle", 0, well, well, {}, [], {})
+    feeds.live = {Feed(): msgspec.structs.replace(coordinator._status(), fit=True), Feed(): idle}
     feeds.review()
-    if feeds.absent(old.roster.id) != ["firm-1"] or session not in new.engine.states[State.AWAITING_ROOM]:
-        pytest.fail("the old roster should wait for the firm, and the new one for room")
+    assert feeds.absent(old.roster.id) == ["firm-1"]
+    assert session in new.engine.states[State.AWAITING_ROOM]
     assert (feeds.waiting_for(session, new.roster.id), feeds.absent(new.roster.id)) == (["firm-1"],) * 2

@@ -7,8 +7,6 @@ from typing import Any
 import pytest
 
 from enbanc.config import GatewayConfig
-from enbanc.coordinator.firms.delays import with_sample
-from enbanc.coordinator.placement.lag import Lag
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.node import serving
@@ -17,12 +15,13 @@ from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.tuning import Tuning
-from enbanc.wire import link
-from enbanc.wire.feed import Delays, Queued, ServerStatus, Spenders, Status
+from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status
+from enbanc.wire.feeds import Feeds
 from enbanc.wire.frames import PREAMBLE, VERSION
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import Role
 from tests.gateway.rig import Client, Rig, issue_certificate, until
+from tests.wire.test_feeds import Feed
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
 NOW = 1e9
@@ -51,7 +50,11 @@ def after(*moments: list[Status]) -> Report:
     for statuses in moments:
         gauges = Gauges.of(statuses, Gate(GatewayConfig(store="none"), Tuning()))
         readings.take(statuses, gauges, NOW, 5)
-    return report(ROSTER, moments[-1], set(), list(readings.intervals), gauges, NOW)
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    feeds.live = {Feed(): each for each in moments[-1]}
+    feeds.review()
+    silent = feeds.silent.get(ROSTER.id, [])
+    return report(ROSTER, moments[-1], set(), list(readings.intervals), gauges, NOW, silent)
 
 
 def test_figures_come_from_the_growth_of_totals() -> None:
@@ -66,57 +69,6 @@ def test_figures_come_from_the_growth_of_totals() -> None:
     assert point.skew == pytest.approx(0.02)
     assert (a.share, a.latency_ms, a.stalls, a.bytes_per_s, b.latency_ms) == (0.25, 50, 4, 3600, None)
     assert found.problems == []
-
-
-def worked(
-    samples: int, answer_s: float = 0.05, backlog_s: float = 0, *, full: bool = False, **told: float
-) -> Delays:
-    """By default, a round trip of 20 ms and passes of 20 ms."""
-    lag, delays = Lag(), Delays()
-    lag.answer_s, lag.usual_s = answer_s, answer_s + backlog_s
-    for _ in range(samples):
-        delays = with_sample(
-            delays, lag, link.ServerReport(**{"round_trip_s": 0.02, "pass_s": 0.02} | told), full=full
-        )
-    return delays
-
-
-@pytest.mark.parametrize(
-    ("plight", "limit"),
-    [
-        ({}, None),
-        ({"answer_s": 0.065, "round_trip_s": 0.035}, None),
-        ({"answer_s": 0.12, "pass_s": 0.1}, "compute"),
-        ({"answer_s": 0.22, "pass_s": 0.1}, "compute"),
-        ({"backlog_s": 0.3}, "compute"),
-        ({"answer_s": 0.2}, "link"),
-        ({"answer_s": 0.5, "round_trip_s": 0.15}, "link"),
-        ({"answer_s": 0.2, "round_trip_s": 0.15}, "distance"),
-        ({"full": True}, "space"),
-    ],
-)
-def test_the_firm_that_sets_the_pace_is_named_with_its_limit(
-    plight: dict[str, Any], limit: str | None
-) -> None:
-    def moment(n: int) -> list[Status]:
-        outsider = server("c", delays=worked(n, 9))
-        return [status(server("a", delays=worked(n)), server("b", delays=worked(n, **plight)), outsider)]
-
-    pace = after(moment(10), moment(20)).pace
-    assert (pace and (pace.firm, pace.limit)) == (limit and ("b", limit))
-    assert after(moment(20), moment(20)).pace is None, "nothing was written lately"
-
-
-def test_one_slow_server_is_not_hidden_by_its_firms_others() -> None:
-    def moment(n: int) -> list[Status]:
-        quick = [server(firm, number, delays=worked(n)) for firm in "ab" for number in range(3)]
-        return [status(*quick, server("a", 3, delays=worked(n, 0.11, round_trip_s=0.08)))]
-
-    pace = after(moment(10), moment(20)).pace
-    assert pace is not None
-    assert pace.detail == (
-        "The answers of a/3 take 110 ms, and the other firms' 50 ms. Of that, 80 ms is the round trip."
-    )
 
 
 async def test_the_queue_is_shown_to_the_operator_and_her_place_to_a_lawyer(rig: Rig) -> None:
@@ -157,7 +109,6 @@ def test_lesser_faults_are_named_too() -> None:
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report believes idle coordinators")
 def test_a_coordinator_that_asks_a_hung_firm_nothing_is_not_said_to_get_answers() -> None:
     idle = status(server("a"), server("b"), name="c1")
     idle.sessions, idle.rosters = 0, {}

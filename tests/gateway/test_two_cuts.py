@@ -39,7 +39,6 @@ async def test_a_read_names_the_firm_that_its_own_coordinator_lacks(rig: Rig, se
     assert await waiting_for(rig, session) == ["firm-01"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream does not know its session's owner")
 async def test_a_stream_names_only_the_firm_that_its_own_coordinator_lacks(rig: Rig, session: str) -> None:
     async with rig.user.stream(session) as stream:
         assert await stream.next() == Sent("paused", {"waiting_for": ["firm-01"]})

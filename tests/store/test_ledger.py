@@ -61,7 +61,7 @@ async def test_a_batch_refuses_only_its_stale_appends(store: Store) -> None:
     receipt = await store.ledger.append(batch)
     assert receipt == expected(batch[::2], batch[1::2])
     progress = await store.sessions.progress([session.id for session in sessions])
-    assert [progress[session.id] for session in sessions] == [(1, None), (0, None)] * 150
+    assert [progress[session.id][:2] for session in sessions] == [(1, None), (0, None)] * 150
 
 
 async def test_a_batch_cannot_name_a_session_twice(store: Store) -> None:

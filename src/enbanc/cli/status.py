@@ -98,6 +98,8 @@ def _show(report: Report) -> None:
         console.print(sentence, style="yellow", soft_wrap=True)
     else:
         console.print("No one firm sets the pace.")
+    for slow in report.slow:
+        console.print(slow.detail, style="yellow", soft_wrap=True)
     for table in (_figures(report), _firms(report), _releases(report), _coordinators(report)):
         if table.rows:
             console.print()

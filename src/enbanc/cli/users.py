@@ -37,7 +37,7 @@ _BATCH = 500
 @as_admin
 def add(client: Client, name: str, firm: Annotated[str, Option(help="The user's firm.")]) -> None:
     """Create a user, and print their key. It is never shown again."""
-    if any((user.name, user.firm) == (name, firm) for user in _accounts(client)):
+    if any((user.name, user.firm) == (name, firm) for user in accounts(client)):
         remote.note("this is a new user beside one of the same name; `enbanc users key` replaces a lost key")
     typer.echo(client.call("POST", _USERS, Issued, NewUser(name, firm)).key)
 
@@ -46,7 +46,7 @@ def add(client: Client, name: str, firm: Annotated[str, Option(help="The user's 
 @as_admin
 def key_(client: Client, who: Annotated[str, Argument(help="A user's name, email or id.")]) -> None:
     """Print another key for a user. It opens all of that user's sessions."""
-    if (user := _find(client, who)) is None:
+    if (user := find_user(client, who)) is None:
         raise ClientError("no user has this name or id; `enbanc users list` shows them")
     typer.echo(client.call("POST", f"{_USERS}/{user.id}/keys", Issued).key)
 
@@ -59,7 +59,7 @@ def import_(
 ) -> None:
     """Create the users of a spreadsheet, and print their keys as CSV. Known users are left as they are."""
     people = read_people(file)
-    known = [Person(u.name, u.firm, u.email) for u in _accounts(client) if u.keys and not u.admin]
+    known = [Person(u.name, u.firm, u.email) for u in accounts(client) if u.keys and not u.admin]
     new = [NewUser(*person, new_key(), person.id) for person in _unknown(people, known)]
     sys.stdout.reconfigure(encoding="utf-8" if sys.stdout.isatty() else "utf-8-sig")  # type: ignore[union-attr]
     sheet = csv.writer(sys.stdout)
@@ -98,7 +98,7 @@ def list_(client: Client, firm: Annotated[str | None, Option(help="Only this fir
                 _state(user, key),
                 user.email,
             ]
-            for user in _accounts(client)
+            for user in accounts(client)
             if firm in (None, user.firm)
             for key in user.keys
         ),
@@ -111,7 +111,7 @@ def revoke(
     client: Client, who: Annotated[str, Argument(help="A user's name, email or id, or one key's id.")]
 ) -> None:
     """Revoke all of a user's keys, or one. The user's sessions stay."""
-    user = _find(client, who)
+    user = find_user(client, who)
     if not user and not who.isalnum():
         raise ClientError("no user or key has this name or id; `enbanc users list` shows them")
     path = f"{_USERS}/{user.id}" if user else f"/v1/admin/keys/{quote(who)}"
@@ -127,9 +127,9 @@ def mask(
     off: Annotated[bool, Option("--off", help="Take the rule away again.")] = False,
 ) -> None:
     """Mask every request of a user or a firm, whatever it asks for. Then list whose are."""
-    users = {user.id: user for user in _accounts(client)}
+    users = {user.id: user for user in accounts(client)}
     if who or firm or off:
-        if (user := _find(client, who) if who else None) is None and who:
+        if (user := find_user(client, who) if who else None) is None and who:
             raise ClientError("no user has this name or id; `enbanc users list` shows them")
         if firm and all(each.firm != firm for each in users.values()):
             remote.note("no user has this firm yet; it must be spelt as in `enbanc users list`")
@@ -163,7 +163,7 @@ def _sync_output() -> None:
             os.fsync(handle)
 
 
-def _accounts(client: Client) -> list[Account]:
+def accounts(client: Client) -> list[Account]:
     return client.call("GET", _USERS, Accounts).data
 
 
@@ -182,8 +182,8 @@ def _unknown(people: list[Person], known: list[Person]) -> Iterator[Person]:
         yield person
 
 
-def _find(client: Client, who: str) -> Account | None:
-    users = [user for user in _accounts(client) if who in (user.id, user.name, user.email or None)]
+def find_user(client: Client, who: str) -> Account | None:
+    users = [user for user in accounts(client) if who in (user.id, user.name, user.email or None)]
     if len(users) > 1:
         choices = ", ".join(f"{user.id} ({user.email or user.firm})" for user in users)
         raise ClientError(f"several users are called {who}; give one of these ids: {choices}")

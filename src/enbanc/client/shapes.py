@@ -75,6 +75,7 @@ class _Overview(msgspec.Struct, frozen=True, kw_only=True):
 
 class Session(_Overview, frozen=True, kw_only=True):
     place: int | None = None
+    slow_reason: str | None = None
     wait_s: int | None = None
     reading: Reading | None = None
     prompt: str

@@ -6,12 +6,14 @@ from collections.abc import Callable
 import msgspec
 
 from enbanc.wire.channel import Channel, Guard, encode
-from enbanc.wire.feed import MAX_REQUEST, Stranded, ToCoordinator, ToGateway
+from enbanc.wire.feed import MAX_REQUEST, Beat, Stranded, ToCoordinator, ToGateway
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
 _STRANDED_S = 1.0
+_MISSED_S = 600.0
+"""For how long a gateway that fell silent, and never hung up, is remembered."""
 
 
 class Audience:
@@ -26,6 +28,13 @@ class Audience:
         self.on_request = on_request
         self.followers: set[Follower] = set()
         self.other_versions = OtherVersions()
+        self.missed: dict[str, float] = {}
+        """When each gateway that was dropped for its silence was last heard."""
+
+    def gateways(self, now: float) -> list[tuple[str, float, bool]]:
+        """Each one's name, when it was last heard, and whether it is fully busy."""
+        missed = [(name, at, False) for name, at in self.missed.items() if now - at < _MISSED_S]
+        return missed + [(x.beat.gateway, x.heard_at, x.beat.busy) for x in self.followers if x.beat]
 
     @property
     def stranded(self) -> list[str]:
@@ -45,6 +54,7 @@ class Follower(Channel[ToCoordinator]):
         super().__init__(_INBOX, audience.guard, timeout_s=10.0, max_message=MAX_REQUEST, max_queue=1 << 24)
         self.stranded = "", 0.0
         """Its name, and until when it counts as cut off from the store."""
+        self.beat: Beat | None = None
         self._audience = audience
 
     def on_open(self) -> None:
@@ -54,9 +64,14 @@ class Follower(Channel[ToCoordinator]):
     def on_message(self, message: ToCoordinator) -> None:
         if isinstance(message, Stranded):
             self.stranded = message.gateway, time.monotonic() + _STRANDED_S
+        elif isinstance(message, Beat):
+            self.beat = message
+            self._audience.missed.pop(message.gateway, None)
         else:
             self._audience.on_request(self, message)
 
     def on_close(self, reason: str) -> None:
         self._audience.followers.discard(self)
+        if self.beat and self.quiet_s >= self.timeout_s:
+            self._audience.missed[self.beat.gateway] = self.heard_at
         self._audience.other_versions.note(self)

@@ -20,15 +20,17 @@ from enbanc.coordinator.audit.evaluations import Evaluations
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.firms import vetting
 from enbanc.coordinator.firms.links import Downlink, Links
+from enbanc.coordinator.firms.panel import servers_well_at
 from enbanc.coordinator.firms.trust import Trust
 from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.ownership import Membership
 from enbanc.coordinator.prefix_cache.caching import Caching
 from enbanc.coordinator.repeating import repeat
 from enbanc.coordinator.sessions import OwnedSessions
+from enbanc.coordinator.timing import keeper
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
-from enbanc.store import Store, StoreError, Unavailable
+from enbanc.store import Store, StoreError
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.evaluation import Passage, PassageLoss
@@ -71,6 +73,8 @@ class Coordinator:
         self._evaluations = Evaluations(links)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
         self._caching = Caching(store, links, sessions.sharing)
+        is_late = drafters.is_late if drafters else lambda _: False
+        self._timekeeper = keeper.Timekeeper(store, links, self._audience, sessions, is_late)
         self._membership = Membership(name, config.store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -90,6 +94,8 @@ class Coordinator:
             if self._drafters:
                 self._start(self._drafters.watch(self._intake.use_drafter, self._work.set))
             self._start(repeat(0, self._intake.adopt))
+            self._start(repeat(0, self._timekeeper.run))
+            self._start(repeat(keeper.SAVE_S, self._timekeeper.save))
             self._start(repeat(vetting.PERIOD_S, self._vetting.review, self._vetting.hurry))
             self._start(repeat(vetting.PERIOD_S, self._vetting.announce))
             self._start(repeat(0, self._vetting.hold_hearing))
@@ -107,9 +113,10 @@ class Coordinator:
                 channel.close("shutting down", flush=True)
             for task in self._tasks:
                 task.cancel()
-        with contextlib.suppress(Unavailable, TimeoutError):
+        with contextlib.suppress(StoreError, TimeoutError):
             async with asyncio.timeout(1.0):
                 await self._store.registry.remove(self._name)
+                await self._timekeeper.save(every_s=0)
 
     def _start(self, job: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(job)
@@ -179,7 +186,9 @@ class Coordinator:
                 await self._vetting.catch_up()
             if appends := self._sessions.trusted(appends):
                 heeded = list(map(str, self._links.disputed))
+                self._timekeeper.writing = time.monotonic(), appends
                 receipt = await self._store.ledger.append(appends, heeded)
+                self._timekeeper.writing = None
                 if commits := self._sessions.saved(receipt):
                     self._audience.tell(Commits(commits))
 
@@ -234,7 +243,8 @@ class Coordinator:
     def _status(self) -> Status:
         now = time.monotonic()
         panels = self._links.panels
-        calls = {roster: panel.roll_call(now) for roster, panel in panels.items()}
+        well_at = servers_well_at(panels.values())
+        calls = {roster: panel.roll_call(now, well_at) for roster, panel in panels.items()}
         silent = {roster: firms for roster, (_, firms) in calls.items()}
         counters = Counter(self._sessions.counters)
         counters.update(self._links.counters())
@@ -244,13 +254,14 @@ class Coordinator:
             sessions=len(self._sessions.held),
             absent={roster: absent for roster, (absent, _) in calls.items()},
             silent=silent,
-            paused=self._sessions.waiting(silent),
+            paused=self._sessions.paused,
             queue=self._sessions.queue(),
             spending=spending,
             spans={roster: panel.engine.span for roster, panel in panels.items()},
             servers=[server.status() for server in self._links.servers.values()],
             counters=dict(counters),
             rosters=self._sessions.witnesses(silent),
+            spent=self._timekeeper.spent,
             draining=self._membership.draining,
             fit=self._membership.fit,
             lag_s=self._membership.lag_s,

@@ -15,12 +15,13 @@ from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement.states import Event
 from enbanc.coordinator.prefix_cache.sharing import Sharing
+from enbanc.coordinator.timing.stints import Stints
 from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
 from enbanc.store.tables.standing import ServerId
-from enbanc.wire.feed import SILENCE_S, Queued, SavedTokens
+from enbanc.wire.feed import Queued, SavedTokens
 from enbanc.wire.reuse import handle_of
 
 MAX_UNSAVED = 512
@@ -66,6 +67,7 @@ class OwnedSessions:
         self.unsaved: dict[str, _Draft] = {}
         self.counters = dict.fromkeys(_COUNTERS + _CACHE_COUNTERS, 0)
         self.sharing = Sharing()
+        self.stints = Stints()
         self._panels: WeakSet[Panel] = WeakSet()
         """Those at which a session that is no longer held may still be leaving."""
 
@@ -74,23 +76,12 @@ class OwnedSessions:
         """Those that rest, or are trying again and have yet to get a token."""
         return {name: [draft.blamed] for name, draft in self.held.items() if draft.blamed}
 
-    def waiting(self, silent: Mapping[str, list[str]]) -> dict[str, list[str]]:
-        """Those that are `paused`, and those that stand while a firm reads them again or is far behind.
-
-        `silent` has each roster's absent firms, which gateways name for all its sessions.
-        """
-        waiting = self.paused
-        for panel in self._panels:
-            for name, numbers in panel.engine.stalled(SILENCE_S).items():
-                firms = [firm for at in numbers if (firm := panel.firms[at]) not in silent.get(panel.id, ())]
-                if firms and name in self.held:
-                    waiting[name] = firms
-        return waiting
-
     def witnesses(self, silent: Mapping[str, list[str]]) -> dict[str, int]:
         """`Status.rosters`. Sessions that only wait for their turn do not show that the firms answer."""
         counts = Counter(draft.panel for draft in self.held.values())
-        return {panel.id: n for panel, n in counts.items() if silent.get(panel.id) or panel.engine.is_writing}
+        awaited = {firm for panel in counts for firm in silent.get(panel.id, ())}
+        idle = {roster: 0 for roster, firms in silent.items() if not awaited.isdisjoint(firms)}
+        return idle | {x.id: count for x, count in counts.items() if silent.get(x.id) or x.engine.is_writing}
 
     def queue(self) -> dict[str, Queued]:
         return {
@@ -115,6 +106,7 @@ class OwnedSessions:
         stream.feed(tokens)
         draft = _Draft(session, panel, started, stream, tokens, len(tokens))
         self.held[session.id] = draft
+        self.stints.begin(session, panel)
         self._panels.add(panel)
         self.counters["opened"] += 1
         if session.settings.rule in RULES:
@@ -136,6 +128,7 @@ class OwnedSessions:
                 draft.panel.engine.notify(session, Event.SURRENDERED)
                 self.unsaved.pop(session, None)
                 self.sharing.closed(session)
+                self.stints.end(session, len(draft.tokens))
 
     def decided(self, decided: Decided) -> None:
         draft = self.held.get(decided.session)

@@ -7,7 +7,7 @@ import msgspec
 FirmState = Literal["serving", "degraded", "silent", "unseated", "unknown"]
 """A degraded firm answers, but has a server that does not. A silent one pauses sessions.
 An unseated one is connected, but no session can use it."""
-Limit = Literal["compute", "link", "distance", "space"]
+Limit = Literal["compute", "link", "distance", "space", "stalls"]
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):
@@ -73,6 +73,16 @@ class Pace(msgspec.Struct, frozen=True, kw_only=True):
     """The evidence, in sentences."""
 
 
+class Slow(msgspec.Struct, frozen=True):
+    """A part that is slow."""
+
+    part: Literal["firm", "server", "coordinator", "drafter", "gateway", "store"]
+    name: str
+    """A drafter has its coordinator's."""
+    detail: str
+    """Sentences that name it, and give the evidence."""
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     roster: str | None
     problems: list[str]
@@ -80,7 +90,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     window_s: float
     """The time that `recent` and each firm's figures cover."""
     pace: Pace | None = None
-    """None if no firm stands out, or nothing was written in that time."""
+    """None if no firm stands out, or nothing was written. It covers the last few seconds."""
+    slow: list[Slow] = []
+    """The other parts that were slow in those seconds."""
     recent: Point
     history: list[Point]
     firms: list[Firm]

@@ -23,7 +23,7 @@ from enbanc.gateway.limits import bounds
 from enbanc.gateway.masking import always
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
-from enbanc.gateway.routes import admin, evaluations, keys, monitoring, native, precedents, rosters
+from enbanc.gateway.routes import admin, evaluations, keys, monitoring, native, precedents, rosters, timings
 from enbanc.gateway.sign_in import providers
 from enbanc.gateway.sign_in import routes as sign_in
 from enbanc.gateway.status import routes as status
@@ -40,7 +40,7 @@ def build(gateway: Gateway) -> web.Application:
         handler_args={"max_line_size": _LONGEST_URL},
     )
     app[GATEWAY] = gateway
-    operators = admin, always, rosters, evaluations, monitoring, status, usage
+    operators = admin, always, rosters, evaluations, monitoring, status, timings, usage
     for module in (native, openai, batches, keys, precedents, *operators, openapi):
         app.add_routes(module.routes)
     page.mount(app)

@@ -123,7 +123,7 @@ async def _check_again(request: web.Request, *, arrived: bool = True) -> None:
 async def asking(request: web.Request) -> AsyncIterator[Asker]:
     """For a block that draws up sessions for the `caller`. It ends with a 401 if her key is revoked."""
     if _ASKER not in request:
-        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)))
+        request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived_at=visit().arrived_at)
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
 

@@ -19,6 +19,7 @@ from enbanc.store.tables.rosters import Rosters
 from enbanc.store.tables.scopes import Scopes
 from enbanc.store.tables.search import SearchIndex
 from enbanc.store.tables.sessions import Sessions
+from enbanc.store.tables.timings import Timings
 from enbanc.store.tables.uptime import Uptime
 from enbanc.store.tables.usage import Usage
 
@@ -45,6 +46,7 @@ class Store:
         self.precedents = Precedents(database)
         self.registry = Registry(database)
         self.scopes = Scopes(database)
+        self.timings = Timings(database, self._history)
         self.uptime = Uptime(database)
 
     async def close(self) -> None:

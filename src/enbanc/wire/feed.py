@@ -43,11 +43,25 @@ class Delays(msgspec.Struct, frozen=True):
 
     samples: int = 0
     compute_s: float = 0.0
-    """Its passes, and the work that they leave over."""
     link_s: float = 0.0
     distance_s: float = 0.0
     full: int = 0
     """The samples at which sessions waited for room at its firm."""
+    behind: int = 0
+    """The samples at which its passes left work over."""
+
+
+class Spent(msgspec.Struct):
+    """What a coordinator's samples add up to since it started, in seconds. A total of 0 is left out."""
+
+    seconds: float = 0.0
+    causes: dict[str, float] = {}
+    firms: dict[str, float] = {}
+    """These two are the sums of its sessions' accounts."""
+    mute: dict[str, float] = {}
+    """For each server, its silences that were longer than a heartbeat."""
+    gateways: dict[str, float] = {}
+    """For each gateway the same, and the time for which it was fully busy."""
 
 
 class ServerStatus(msgspec.Struct):
@@ -124,7 +138,7 @@ class Status(msgspec.Struct, tag=2):
     """When its certificate does, in Unix time."""
     rosters: dict[str, int] = {}
     """How many of its sessions each roster has. One is left out if it says nothing about the firms: none is
-    silent, and no session is being written."""
+    silent, and no session is being written. It has 0 if only other rosters' sessions await its firm."""
     stranded: list[str] = []
     """The gateways that say they cannot reach the store."""
     other_versions: dict[str, int] = {}
@@ -134,6 +148,7 @@ class Status(msgspec.Struct, tag=2):
     """What each active user's sessions here have lately cost the firms, in tokens."""
     spans: dict[str, Span] = {}
     """For each roster, the positions at whose servers it would keep a new session."""
+    spent: Spent = msgspec.field(default_factory=Spent)
     reading: dict[str, Reading] = {}
     """The sessions whose long prompts the firms are reading. They are not in `queue`."""
 
@@ -187,6 +202,14 @@ class Stranded(msgspec.Struct, tag=8):
     gateway: str
 
 
+class Beat(msgspec.Struct, tag=20):
+    """A gateway sends it four times a second, for the others' reports."""
+
+    gateway: str
+    busy: bool
+    """Whether its event loop has had no time to spare since the last."""
+
+
 class Spenders(msgspec.Struct, tag=9):
     """Every coordinator's `spending` together. A user who is alone at one may still hinder others."""
 
@@ -208,4 +231,4 @@ class Spenders(msgspec.Struct, tag=9):
 
 
 ToGateway = Commits | Status | AuditResult | Revocations | PassageLoss
-ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Spenders | Passage
+ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Beat | Spenders | Passage

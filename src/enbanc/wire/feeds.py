@@ -18,6 +18,7 @@ from enbanc.wire.feed import (
     MAX_REQUEST,
     Audit,
     AuditResult,
+    Beat,
     Cancel,
     Commits,
     Gone,
@@ -111,9 +112,9 @@ class Feeds:
         statuses = self.statuses
         for roster in {roster for status in statuses for roster in status.silent}:
             known = [status for status in statuses if roster in status.silent]
-            busy = [status for status in known if status.rosters.get(roster)] or known
+            busy = [status for status in known if roster in status.rosters] or known
             if not any(status.fit for status in busy):
-                busy = [status for status in known if status.fit or status.rosters.get(roster)] or known
+                busy = [status for status in known if status.fit or roster in status.rosters] or known
             missed = set(self.silent.get(roster, ())).union(*(status.silent[roster] for status in known))
             lacked = [[*status.absent.get(roster, ()), *status.silent[roster]] for status in busy]
             views = [missed.intersection(firms) for firms in lacked]
@@ -157,6 +158,10 @@ class Feeds:
         """Tell whoever owns a session that it was closed in the store."""
         for feed in self.live:
             feed.send(Cancel(session, deleted))
+
+    def tell_all(self, message: Beat) -> None:
+        for feed in self.live:
+            feed.send(message)
 
     def tell_spenders(self) -> None:
         spenders = Spenders.of(status.spending for status in self.live.values())

@@ -20,6 +20,8 @@ from enbanc.models.drafters import is_table, load_drafter
 _LOOK_EVERY_S = 1.0
 _LONGEST_REST_S = 60.0
 """A process that keeps dying is started ever less often, and at last once in this time."""
+_LATE_S = 0.15
+"""By then the firms have usually answered for the position themselves."""
 _log = structlog.get_logger()
 
 
@@ -29,7 +31,12 @@ class DrafterFolder:
         self._name, self._path, self._pace = name, path, pace
         self._running: dict[asyncio.Task[None], DrafterProcess] = {}
         self._restart_at, self._rest_s = math.inf, 0.0
+        self._is_dead = False
         self._first: Model | DrafterProcess | None = self._load()
+
+    def is_late(self, now: float) -> bool:
+        """Whether sessions are going without a drafter's guesses, because it is slow, frozen or dead."""
+        return self._is_dead or any(now - each.owed_since > _LATE_S for each in self._running.values())
 
     async def watch(self, use: Callable[[Drafter], None], on_guesses: Callable[[], None]) -> NoReturn:
         """Pass on each new drafter once its files have stopped changing. One that will not load is logged."""
@@ -72,6 +79,7 @@ class DrafterFolder:
     ) -> None:
         drafter = loaded if isinstance(loaded, Model) else loaded.remote
         use(drafter)
+        self._is_dead = False
         for task, old in self._running.items():
             if old.remote.vocabulary.shares_tokens(drafter.vocabulary):
                 task.cancel()
@@ -88,6 +96,7 @@ class DrafterFolder:
         except Exception as error:
             reason = describe(error)
         _log.error("the drafter's process will be started again", reason=reason)
+        self._is_dead = True
         self._rest(time.monotonic() - began)
 
     def _rest(self, lived_s: float) -> None:

@@ -1,9 +1,11 @@
 """Starts a drafter's process, and carries its briefs and guesses."""
 
 import asyncio
+import math
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -30,6 +32,8 @@ class DrafterProcess:
             command = [sys.executable, "-m", "enbanc.drafter", *map(str, arguments)]
             self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()])
         self._writer: asyncio.StreamWriter | None = None
+        self.owed_since = math.inf
+        """Since when it has sent nothing although it has a brief to answer."""
         self._silent_s = 0.0
         self._early: list[bytes] = []
         """Briefs that came before `run`."""
@@ -73,6 +77,7 @@ class DrafterProcess:
         return hello
 
     def _send(self, payload: bytes) -> None:
+        self.owed_since = min(self.owed_since, time.monotonic())
         framed = LENGTH.pack(len(payload)) + payload
         if self._writer is None:
             self._early.append(framed)
@@ -84,7 +89,7 @@ class DrafterProcess:
             self.remote.receive(
                 await reader.readexactly(*LENGTH.unpack(await reader.readexactly(LENGTH.size)))
             )
-            self._silent_s = 0.0
+            self._silent_s, self.owed_since = 0.0, time.monotonic() if self.remote.owes else math.inf
             on_guesses()
 
     async def _watch(self, listening: asyncio.Task[None]) -> str:

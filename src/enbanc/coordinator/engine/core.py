@@ -25,7 +25,7 @@ from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
-from enbanc.decoding.arrays import I64, token_array
+from enbanc.decoding.arrays import I64, Flags, token_array
 from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
@@ -135,6 +135,10 @@ class Engine:
             for name, entry in self.states[State.RUNNING].items()
             if self._now - entry.moved_at >= (seconds if len(entry.tokens) > entry.prompt else _FIRST_TOKEN_S)
         }
+
+    def owed(self, slots: I64) -> Flags:
+        """For each of those slots and each firm, whether the next token awaits its answer."""
+        return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Draft with this model from now on. Open sessions carry on."""

@@ -8,6 +8,7 @@ import numpy as np
 from enbanc.coordinator.engine.core import Engine
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.drafting import Drafter
+from enbanc.coordinator.timing import charging
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.drafter.messages import GUESS, Cost, Guesses, Hello
@@ -21,6 +22,7 @@ from enbanc.models.flat import FlatModel
 
 def warm() -> None:
     keep_freed_memory()
+    charging.warm()
     model = FlatModel()
     roster = Roster((Member("firm", 1, model.fingerprint),), model.vocabulary, model.context)
     remote = Remote(Hello(model.fingerprint, model.vocabulary, model.context, Cost(1, 1)), lambda _: None)

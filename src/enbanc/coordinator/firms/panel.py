@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -64,6 +64,8 @@ class Panel:
         self.tokenizer = tokenizer
         self.engine = engine
         self.seats: dict[int, Seat] = {}
+        self.silent: list[str] = []
+        """As of the last roll call."""
         self._well_at = [now] * len(self.firms)
         self._stuck = False
 
@@ -158,10 +160,12 @@ class Panel:
             return seat.line.payload_at
         return min(seat.line.heard_at, max(owed_since, seat.line.payload_at))
 
-    def roll_call(self, now: float) -> tuple[list[str], list[str]]:
+    def roll_call(
+        self, now: float, well_at: Mapping[str, float] | None = None
+    ) -> tuple[list[str], list[str]]:
         """The firms that could not answer now, and those of them that have been silent for long."""
-        lags = self._lags(now)
-        silent = [firm for firm, lag in lags.items() if lag >= SILENCE_S]
+        lags = self._lags(now, well_at or servers_well_at([self]))
+        self.silent = silent = [firm for firm, lag in lags.items() if lag >= SILENCE_S]
         self._stuck = max(lags.values()) >= _HUNG_S or not self.unseated().isdisjoint(silent)
         absent = self.unseated().union(silent)
         return [firm for firm in self.firms if firm in absent], silent
@@ -193,7 +197,16 @@ class Panel:
                 servers[seat.name] = min(line.heard_at, max(line.payload_at, line.ponged_at, since))
         return dict(zip(self.firms, latest, strict=True)) | servers
 
-    def _lags(self, now: float) -> dict[str, float]:
-        for link, seat in self.seats.items():
-            self._well_at[seat.firm] = max(self._well_at[seat.firm], self.well_at(link))
-        return {firm: now - well_at for firm, well_at in zip(self.firms, self._well_at, strict=True)}
+    def _lags(self, now: float, well_at: Mapping[str, float]) -> dict[str, float]:
+        for seat in self.seats.values():
+            self._well_at[seat.firm] = max(self._well_at[seat.firm], well_at[seat.name])
+        return {firm: now - at for firm, at in zip(self.firms, self._well_at, strict=True)}
+
+
+def servers_well_at(panels: Iterable[Panel]) -> dict[str, float]:
+    """By name. A server runs one pass at a time, so one that hangs for any roster does for all."""
+    found: dict[str, float] = {}
+    for panel in panels:
+        for link, seat in panel.seats.items():
+            found[seat.name] = min(panel.well_at(link), found.get(seat.name, math.inf))
+    return found

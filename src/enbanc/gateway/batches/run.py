@@ -206,7 +206,7 @@ class Run:
         ids = [session for _, sessions in doubtful for session in sessions]
         for at in range(0, len(ids), _IDS_AT_ONCE):
             progress = await self._store.history.progress(ids[at : at + _IDS_AT_ONCE])
-            running.update(session for session, (_, reason) in progress.items() if reason is None)
+            running.update(session for session, (_, reason, _) in progress.items() if reason is None)
         if self._batch.stop_reason:
             await self._cancel(running)
         await self._record([result for result, sessions in doubtful if running.isdisjoint(sessions)])

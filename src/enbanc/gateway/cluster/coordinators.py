@@ -20,10 +20,11 @@ from enbanc.gateway.reading.bunching import Bunching
 from enbanc.gateway.reading.hub import Hub
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.standing import Cap, ServerId, Standings
-from enbanc.wire.feed import SavedTokens
+from enbanc.wire.feed import Beat, SavedTokens
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.spans import Affinity
+from enbanc.wire.ticks import nap
 
 _POLL_S = 0.25
 _RESTART_S = 10.0
@@ -38,6 +39,7 @@ class Coordinators:
         self.feeds = Feeds(self._on_commits, self._on_status, hub.check_all, credentials)
         self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
         self.affinities = Affinities(store, catalog)
+        self._name = config.name
         self._store = store
         self._catalog = catalog
         self._hub = hub
@@ -108,7 +110,8 @@ class Coordinators:
 
     async def beat(self) -> NoReturn:
         while True:
-            await asyncio.sleep(BEAT_S)
+            late_s, saturated = await nap(BEAT_S)
+            self.feeds.tell_all(Beat(self._name, saturated or late_s > BEAT_S / 2))
             self.isolation.beat()
             self.feeds.tell_spenders()
 

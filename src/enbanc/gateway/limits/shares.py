@@ -106,6 +106,7 @@ class Visit:
     """One request's use of its user's share. Until `begin`, and for the admin, nothing is charged."""
 
     def __init__(self, shares: Shares) -> None:
+        self.arrived_at = time.monotonic()
         self._shares = shares
         self._share: _Share | None = None
         self._turn_of: asyncio.Semaphore | None = None

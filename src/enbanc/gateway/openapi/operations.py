@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from enbanc.domain.evaluation import Evaluation
 from enbanc.domain.health import Report
 from enbanc.domain.request import PrefillRequest, SessionRequest
+from enbanc.domain.timing import Explanation, Explanations
 from enbanc.domain.usage import UsageReport
 from enbanc.gateway.batches import shapes as batches
 from enbanc.gateway.batches.routes import JSON_LINES
@@ -256,6 +257,18 @@ GROUPS: dict[str, list[Operation]] = {
         ),
         Operation(
             "POST /v1/admin/sessions/{id}/audit", "Replay a session through the live firms.", AuditResult
+        ),
+        Operation("GET /v1/admin/sessions/{id}/timing", "See where a session's time went.", Explanation),
+        Operation(
+            "GET /v1/admin/slow-sessions",
+            "List slow sessions, the most delayed first.",
+            Explanations,
+            query={
+                "since": ("integer", "Created from this Unix time on. By default, an hour before `until`."),
+                "until": ("integer", "Created up to this Unix time. By default, now."),
+                "user": ("string", "Only those of the user with this id."),
+                "limit": ("integer", "From 1 to 1,000. By default, 50."),
+            },
         ),
         Operation("POST /v1/admin/evaluations", "Measure a roster's loss.", Evaluation, NewEvaluation),
         Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session for good.", views.Deleted),

@@ -59,7 +59,7 @@ async def events(
         start = text.count
         fresh = [] if text.finish_reason else tail.tokens[start : start + _MOST_TOKENS].tolist()
         finish_reason = text.finish_reason or tail.finish_reason
-        waiting = [] if finish_reason else feeds.waiting_for(session, roster)
+        waiting = [] if finish_reason else feeds.waiting_for(session, roster, tail.owner)
         # A coordinator that has just started names no firm yet, which is no reason to say resumed.
         if said and (fresh or (not waiting and feeds.absent(roster) == [])):
             said, resumed_at = [], time.monotonic()

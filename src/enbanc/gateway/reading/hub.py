@@ -31,6 +31,8 @@ class Tail:
         self.tokens = array("I")
         self.finish_reason: FinishReason | None = None
         self.failure: str | None = None
+        self.owner: str | None = None
+        """As of the last look in the store, which is never long ago while nothing arrives."""
         self.damaged = False
         """Whether the store has lost the rest."""
         self.readers = 0
@@ -57,7 +59,7 @@ class Tail:
         self.wake()
 
     def absorb(self, transcript: Transcript) -> None:
-        self.damaged = False
+        self.damaged, self.owner = False, transcript.session.owner
         self.extend(transcript.start, transcript.tokens)
         if transcript.session.finish_reason is not None:
             self.finish_reason, self.failure = transcript.session.finish_reason, transcript.session.failure
@@ -173,7 +175,7 @@ class Hub:
                 tail.finish_reason = tail.finish_reason or "cancelled"
                 tail.wake()
                 continue
-            count, finish_reason = stored[name]
+            count, finish_reason, tail.owner = stored[name]
             if tail.readers and (count > len(tail.tokens) or finish_reason != tail.finish_reason):
                 behind.append(name)
         if behind:

@@ -27,7 +27,7 @@ from enbanc.gateway.http.replies import reply
 from enbanc.gateway.masking import progress
 from enbanc.gateway.reading import retention
 from enbanc.gateway.reading.events import Event, Heartbeat
-from enbanc.gateway.routes import views
+from enbanc.gateway.routes import timings, views
 
 routes = web.RouteTableDef()
 
@@ -93,8 +93,11 @@ async def history(request: web.Request) -> web.Response:
 
 @routes.get(_SESSION)
 async def show(request: web.Request) -> web.Response:
+    gateway = request.app[GATEWAY]
     await caller(request)
-    return reply(await _viewer(request)(await _read(request, request.match_info["id"])))
+    view = await _viewer(request)(await _read(request, request.match_info["id"]))
+    view.slow_reason = await timings.slow_reason(gateway, view.id) if view.finish_reason else None
+    return reply(view)
 
 
 @routes.get(f"{_SESSION}/stream", allow_head=False)

@@ -61,6 +61,8 @@ class OutputView(Overview, kw_only=True):
     text: str
     unknown_placeholders: list[str]
     """Those in `text` that the models made up, and that no name could replace."""
+    slow_reason: str | None = None
+    """Why it was slow, in a sentence for its user. Only a GET of a slow session that has ended has one."""
 
 
 class SessionView(OutputView, kw_only=True):

@@ -40,6 +40,7 @@ from enbanc.store.tables.queue import Open
 from enbanc.store.tables.recipes import is_long
 from enbanc.store.tables.scopes import Change
 from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
+from enbanc.store.tables.timings import Preparation
 
 _LAST_WRITES_S = 2.0
 _TURN_S = 5.0
@@ -65,6 +66,11 @@ class Asker:
     line: BatchLine | None = None
     """The line of a batch that it stands for. That names its sessions, and is tried until all are saved."""
     arrived_at: float = field(default_factory=time.monotonic)
+    masking_s: float = 0.0
+
+    def preparation(self) -> Preparation:
+        accepting_s = time.monotonic() - self.arrived_at - self.masking_s
+        return Preparation(round(1000 * accepting_s), round(1000 * self.masking_s))
 
 
 @dataclass
@@ -174,11 +180,12 @@ class Intake:
         writes: dict[str, _Write] = {}
         started = []
         try:
-            context = await self._drafts.context(user, asked[0])
+            context, drawn_at = await self._drafts.context(user, asked[0]), time.monotonic()
             drafts: list[Draft] = []
             for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
                 draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
                 drafts += [draft.seeded(seed_of(each)) for each in choices]
+            asker.masking_s += (time.monotonic() - drawn_at) * bool(context)
             visit().step_aside()
             for draft in drafts:
                 started.append(await self._save(asker, draft, context, digest, writes))
@@ -227,9 +234,7 @@ class Intake:
                     session_id, replace(new, request_digest=digest), conditions
                 )
                 try:
-                    return await asyncio.shield(
-                        self._errand(self._create(write, asker.idempotency_key, admitted))
-                    )
+                    return await asyncio.shield(self._errand(self._create(write, asker, admitted)))
                 except KeyRevoked:
                     raise invalid_key() from None
                 except Outdated:
@@ -246,15 +251,16 @@ class Intake:
                         await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))
             yield
 
-    async def _create(self, write: _Write, key: str | None, admitted: Open) -> _Started:
+    async def _create(self, write: _Write, asker: Asker, admitted: Open) -> _Started:
         session, created = await outwait(
             lambda: self._store.sessions.create(
                 write.new,
-                idempotency_key=key,
+                idempotency_key=asker.idempotency_key,
                 owner=admitted.owner,
                 session_id=write.id,
                 conditions=write.conditions,
                 ticket=admitted.ticket,
+                preparation=asker.preparation(),
             ),
             self._config.store_wait_s,
         )

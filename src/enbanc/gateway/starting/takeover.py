@@ -112,6 +112,6 @@ class Takeover:
 
     async def _end(self, sessions: list[str], gateway: str) -> None:
         await self._table.end(sessions, gateway)
-        for name, (_, reason) in (await self._store.sessions.progress(sessions)).items():
+        for name, (_, reason, _) in (await self._store.sessions.progress(sessions)).items():
             if reason == "cancelled":
                 self._sessions.closed(name)

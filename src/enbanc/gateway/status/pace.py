@@ -1,36 +1,148 @@
-"""Which firm sets the pace, and what limits it. Every commit needs every firm, so the tightest one does."""
+"""Which parts are slow. It goes by what sessions have lately waited for, as their own accounts do."""
 
 import statistics
-from collections import Counter
-from collections.abc import Collection, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
-from enbanc.domain.health import Limit, Pace
+from msgspec.structs import asdict
 
+from enbanc.domain.health import Limit, Pace, Slow
+from enbanc.wire.feed import Status
+
+EVERY_S, KEEP = 1.0, 6
+"""How often a gateway keeps the coordinators' statuses for `Recent`, and how many."""
+_SHARE = 1 / 3
+"""A part is named if it takes this much of the time."""
+_LEAST_S = 1.0
+"""Less of the sessions' time shows nothing."""
 _SLOWER, _LEAST_EXCESS_S = 1.25, 0.02
-"""A firm sets the pace if its answers take this multiple of the other firms' median, and this much longer."""
-_FEWEST_SAMPLES = 4
-_CAUSES: dict[Limit, str] = {
+"""A server's usual answer is slow if it takes this multiple of the others' median, and this much longer."""
+_SLOWER_THAN_TWINS = 3
+_FEWEST_SAMPLES = 3
+_WRITING = "rounds", "drafter", "coordinator", "store"
+"""With the waits for firms. A prompt that is being read, or that waits for its turn, blames nobody."""
+_LIMITS: dict[Limit, str] = {
     "compute": "its model's passes",
     "link": "sending them over its link",
     "distance": "the round trip",
 }
+_Sums = defaultdict[str, float]
 
 
-def pace(delays: Mapping[tuple[str, int], Counter[str]], firms: Collection[str]) -> Pace | None:
-    """`delays` has the growth of each server's `Delays`. Only the servers of `firms` count."""
-    sampled = {
-        (firm, number): sums
-        for (firm, number), sums in sorted(delays.items())
-        if firm in firms and sums["samples"] >= _FEWEST_SAMPLES
-    }
-    return _fullest(sampled) or _slowest(sampled) if sampled else None
+class Recent:
+    """How the coordinators' totals have grown over some moments, of which the last is now."""
+
+    def __init__(self, moments: Sequence[Sequence[Status]]) -> None:
+        self.causes: dict[str, _Sums] = {}
+        self.writing_s: _Sums = defaultdict(float)
+        """Both by coordinator."""
+        self.firms: _Sums = defaultdict(float)
+        self.mute: _Sums = defaultdict(float)
+        self.gateways: _Sums = defaultdict(float)
+        """These two are shares of the time, at the coordinator with the worst view."""
+        self.delays: defaultdict[tuple[str, int], _Sums] = defaultdict(lambda: defaultdict(float))
+        for last in moments[-1]:
+            own = [each for moment in moments for each in moment if each.coordinator == last.coordinator]
+            first = next(each for each in own if each.spent.seconds <= last.spent.seconds)  # or it restarted
+            if last.spent.seconds - first.spent.seconds >= _LEAST_S:
+                self._add(first, last)
+
+    def _add(self, first: Status, last: Status) -> None:
+        name, before, after = last.coordinator, first.spent, last.spent
+        causes = self.causes[name] = defaultdict(float, _growth(before.causes, after.causes))
+        self.writing_s[name] = sum(causes[cause] for cause in _WRITING)
+        for firm, seconds in _growth(before.firms, after.firms):
+            self.firms[firm] += seconds
+            self.writing_s[name] += seconds
+        for shares, *ends in (
+            (self.mute, before.mute, after.mute),
+            (self.gateways, before.gateways, after.gateways),
+        ):
+            for part, seconds in _growth(*ends):
+                shares[part] = max(shares[part], min(seconds / (after.seconds - before.seconds), 1))
+        earlier = {(each.firm, each.server): each.delays for each in first.servers}
+        for server in last.servers:
+            delays = earlier.get((server.firm, server.server))
+            start = asdict(delays) if delays and delays.samples <= server.delays.samples else {}
+            for part, amount in _growth(start, asdict(server.delays)):
+                self.delays[server.firm, server.server][part] += amount
+
+    def share(self, seconds: float) -> float:
+        """Of the time of all sessions that were being written."""
+        return _share(seconds, sum(self.writing_s.values()))
+
+    def answers(self) -> dict[tuple[str, int], dict[Limit, float]]:
+        """The parts of each working server's usual answer."""
+        return {
+            server: {limit: sums[f"{limit}_s"] / sums["samples"] for limit in _LIMITS}
+            for server, sums in sorted(self.delays.items())
+            if sums["samples"] >= _FEWEST_SAMPLES
+        }
 
 
-def _fullest(delays: Mapping[tuple[str, int], Counter[str]]) -> Pace | None:
+def pace(recent: Recent, firms: Collection[str]) -> Pace | None:
+    """The one of `firms` that holds the others up most. Every commit needs every firm."""
+    return next(_holding_up(recent, firms), None) or _fullest(recent, firms)
+
+
+def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
+    """All but the firm that sets the pace."""
+    awaited = list(_holding_up(recent, firms))
+    for each in awaited[1:]:
+        yield Slow("firm", each.firm, f"{each.firm} is slow too, limited by {each.limit}. {each.detail}")
+    if (share := recent.share(sum(causes["store"] for causes in recent.causes.values()))) >= _SHARE:
+        yield Slow("store", "store", f"The store is slow: text waited to be saved {share:.0%} of the time.")
+    for name, causes in sorted(recent.causes.items()):
+        if (share := _share(causes["coordinator"], _all_s(causes, recent.writing_s[name]))) >= _SHARE:
+            detail = f"{name} lacks processor time: its sessions waited for it {share:.0%} of the time."
+            yield Slow("coordinator", name, detail)
+        if (share := _share(causes["drafter"], causes["drafter"] + causes["rounds"])) >= _SHARE:
+            detail = f"The drafter of {name} is slow or stopped: {share:.0%} of rounds lacked its guesses."
+            yield Slow("drafter", name, detail)
+    for name, share in sorted(recent.gateways.items()):
+        if share >= _SHARE:
+            yield Slow("gateway", name, f"{name} was unresponsive or fully busy {share:.0%} of the time.")
+    yield from _slow_twins(recent, set(firms).difference(each.firm for each in awaited))
+
+
+def _holding_up(recent: Recent, firms: Collection[str]) -> Iterator[Pace]:
+    for firm in sorted(firms, key=lambda firm: -recent.firms[firm]):
+        if (share := recent.share(recent.firms[firm])) >= _SHARE:
+            limit, evidence = _limit(recent, firm)
+            yield Pace(
+                firm=firm, limit=limit, detail=f"Sessions waited for it {share:.0%} of the time. {evidence}"
+            )
+
+
+def _limit(recent: Recent, firm: str) -> tuple[Limit, str]:
+    mute = {server: share for server, share in recent.mute.items() if server.rpartition("/")[0] == firm}
+    answers = recent.answers()
+    steady = [each for each in answers if each[0] == firm and mute.get(_name(each), 0) < _SHARE]
+    others = [parts for (name, _), parts in answers.items() if name != firm]
+    if steady and others:
+        server = max(steady, key=lambda server: sum(answers[server].values()))
+        own = answers[server]
+        own_s, usual_s = sum(own.values()), statistics.median(sum(parts.values()) for parts in others)
+        if own_s >= max(_SLOWER * usual_s, usual_s + _LEAST_EXCESS_S):
+            limit = max(own, key=lambda limit: own[limit] - statistics.median(x[limit] for x in others))
+            return limit, (
+                f"The answers of {_name(server)} take {1000 * own_s:,.0f} ms, and the other firms' "
+                f"{1000 * usual_s:,.0f} ms. Of that, {1000 * own[limit]:,.0f} ms is {_LIMITS[limit]}."
+            )
+    if mute and mute[name := max(mute, key=mute.__getitem__)] >= _SHARE:
+        return "stalls", f"Nothing came from {name} for {mute[name]:.0%} of the time: it or its link stops."
+    for server in steady:
+        if 2 * recent.delays[server]["behind"] >= recent.delays[server]["samples"]:
+            return "compute", f"{_name(server)} has more work than fits into its passes."
+    return "stalls", "Some of its answers come late, or never."
+
+
+def _fullest(recent: Recent, firms: Collection[str]) -> Pace | None:
     """Firms with equal room take turns at being the one that is full, so their turns add up."""
-    shares: dict[str, float] = {}
-    for (firm, _), sums in delays.items():
-        shares[firm] = max(shares.get(firm, 0), sums["full"] / sums["samples"])
+    shares: _Sums = defaultdict(float)
+    for (firm, _), sums in sorted(recent.delays.items()):
+        if firm in firms and sums["samples"] >= _FEWEST_SAMPLES:
+            shares[firm] = max(shares[firm], sums["full"] / sums["samples"])
     if sum(shares.values()) < 0.5:
         return None
     firm = max(shares, key=shares.__getitem__)
@@ -38,21 +150,34 @@ def _fullest(delays: Mapping[tuple[str, int], Counter[str]]) -> Pace | None:
     return Pace(firm=firm, limit="space", detail=detail)
 
 
-def _slowest(delays: Mapping[tuple[str, int], Counter[str]]) -> Pace | None:
-    means = {
-        server: {limit: sums[f"{limit}_s"] / sums["samples"] for limit in _CAUSES}
-        for server, sums in delays.items()
-    }
-    firm, number = max(means, key=lambda server: sum(means[server].values()))
-    if not (others := [parts for (name, _), parts in means.items() if name != firm]):
-        return None
-    own = means[firm, number]
-    own_s, usual_s = sum(own.values()), statistics.median(sum(parts.values()) for parts in others)
-    if own_s < max(_SLOWER * usual_s, usual_s + _LEAST_EXCESS_S):
-        return None
-    limit = max(own, key=lambda limit: own[limit] - statistics.median(parts[limit] for parts in others))
-    detail = (
-        f"The answers of {firm}/{number} take {1000 * own_s:,.0f} ms, and the other firms' "
-        f"{1000 * usual_s:,.0f} ms. Of that, {1000 * own[limit]:,.0f} ms is {_CAUSES[limit]}."
-    )
-    return Pace(firm=firm, limit=limit, detail=detail)
+def _slow_twins(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
+    """Of firms that hold nobody up much, since their other servers have most sessions."""
+    answers = {server: sum(parts.values()) for server, parts in recent.answers().items()}
+    for server in sorted(recent.delays):
+        twins = [each for each in recent.delays if each[0] == server[0] and each != server]
+        if server[0] not in firms or not twins:
+            continue
+        name = _name(server)
+        usual_s = min((answers[twin] for twin in twins if twin in answers), default=None)
+        if (share := recent.mute[name]) >= _SHARE:
+            yield Slow("server", name, f"Nothing came from {name} for {share:.0%} of the time.")
+        elif usual_s is not None and answers.get(server, 0) >= _SLOWER_THAN_TWINS * usual_s + _LEAST_EXCESS_S:
+            times = f"{1000 * answers[server]:,.0f} ms, and a twin's {1000 * usual_s:,.0f} ms"
+            yield Slow("server", name, f"The answers of {name} take {times}.")
+
+
+def _all_s(causes: _Sums, writing_s: float) -> float:
+    """A coordinator's lateness is put to all its sessions, whether or not they were being written."""
+    return writing_s + sum(seconds for cause, seconds in causes.items() if cause not in _WRITING)
+
+
+def _growth(before: Mapping[str, float], after: Mapping[str, float]) -> Iterable[tuple[str, float]]:
+    return [(name, max(total - before.get(name, 0), 0)) for name, total in after.items()]
+
+
+def _share(part_s: float, whole_s: float) -> float:
+    return part_s / whole_s if whole_s >= _LEAST_S else 0
+
+
+def _name(server: tuple[str, int]) -> str:
+    return "{}/{}".format(*server)

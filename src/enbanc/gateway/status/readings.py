@@ -4,8 +4,6 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from msgspec.structs import asdict
-
 from enbanc.domain.health import Point
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.wire.feed import Status
@@ -22,8 +20,6 @@ class Interval:
     gauges: Gauges = field(default_factory=Gauges)
     counts: Counter[str] = field(default_factory=Counter)
     firms: defaultdict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
-    delays: defaultdict[tuple[str, int], Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
-    """By firm and server."""
 
     def point(self) -> Point:
         tokens = self.counts["committed"]
@@ -71,7 +67,6 @@ class Readings:
                 totals = {name: getattr(server, name) for name in _SERVER_TOTALS}
                 link = status.coordinator, server.firm, server.server
                 count(interval.firms[server.firm], totals, *link)
-                count(interval.delays[server.firm, server.server], asdict(server.delays), *link, "delays")
         if before or self.intervals:
             self._keep(interval)
 
@@ -90,8 +85,6 @@ def merge(intervals: Iterable[Interval]) -> Interval:
         whole.counts.update(interval.counts)
         for firm, counts in interval.firms.items():
             whole.firms[firm].update(counts)
-        for server, sums in interval.delays.items():
-            whole.delays[server].update(sums)
     return whole
 
 

@@ -1,6 +1,6 @@
 """From what the coordinators say to what the operator needs to know."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
@@ -8,7 +8,6 @@ from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
 from enbanc.gateway.status.certificates import warnings
 from enbanc.gateway.status.gauges import Gauges
-from enbanc.gateway.status.pace import pace
 from enbanc.gateway.status.readings import Interval, merge
 from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
@@ -25,13 +24,15 @@ def report(
     intervals: Sequence[Interval],
     gauges: Gauges,
     now: float,
+    silent: Collection[str],
 ) -> Report:
+    """`silent` has the firms for which this gateway pauses and refuses the roster's sessions."""
     recent = merge(intervals[-_RECENT:])
     seated = roster.firms if roster else []
     heard = {server.firm for status in statuses for server in status.servers}
     missed = {firm for status in statuses for firms in status.silent.values() for firm in firms}
     firms = [
-        _firm(name, roster, statuses, expected, intervals, recent)
+        _firm(name, roster, statuses, expected, intervals, recent, is_awaited=name in silent)
         for name in [*seated, *sorted((heard | missed).difference(seated))]
     ]
     coordinators = [
@@ -46,7 +47,6 @@ def report(
         roster=roster.id if roster else None,
         problems=list(_problems(roster, statuses, firms, now)),
         window_s=recent.seconds,
-        pace=pace(recent.delays, seated),
         recent=msgspec.structs.replace(recent.point(), at=now, **gauges._asdict()),
         history=[interval.point() for interval in intervals],
         firms=firms,
@@ -70,6 +70,8 @@ def _firm(
     expected: Servers,
     intervals: Sequence[Interval],
     recent: Interval,
+    *,
+    is_awaited: bool,
 ) -> Firm:
     links = [server for status in statuses for server in status.servers if server.firm == name]
     numbers = {link.server for link in links}.union(number for firm, number in expected if firm == name)
@@ -82,7 +84,7 @@ def _firm(
     state: FirmState = "serving"
     if not statuses:
         state = "unknown"
-    elif all(lacking):
+    elif is_awaited or all(lacking):
         state = "silent"
     elif name not in weights and not any(server.coordinators for server in servers):
         state = "unseated"

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import deque
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
@@ -14,7 +15,7 @@ from enbanc.gateway.cluster.damage import problem
 from enbanc.gateway.context import GATEWAY, Gateway, require_admin, whole_number
 from enbanc.gateway.http.replies import ApiError, reply
 from enbanc.gateway.routes.views import Deleted
-from enbanc.gateway.status import certificates, servers
+from enbanc.gateway.status import certificates, pace, servers
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import other_versions, report
@@ -25,6 +26,7 @@ from enbanc.wire.feed import Status
 routes = web.RouteTableDef()
 
 _READINGS = web.AppKey("readings", Readings)
+_MOMENTS = web.AppKey("moments", deque[list[Status]])
 _STORE_WAIT_S = 1.5
 _EVERY_S = 5.0
 _KEEP, _SPAN_S = 181, 20.0
@@ -51,7 +53,15 @@ async def status(request: web.Request) -> web.Response:
         causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
         raise ApiError(503, "store_unavailable", causes, retry_after=5) from None
     gauges = Gauges.of(statuses, gateway.admission.gate)
-    found = report(roster, statuses, expected, list(request.app[_READINGS].intervals), gauges, time.time())
+    silent = gateway.coordinators.feeds.silent.get(roster.id, []) if roster else []
+    found = report(
+        roster, statuses, expected, list(request.app[_READINGS].intervals), gauges, time.time(), silent
+    )
+    recent, seated = (
+        pace.Recent([*request.app[_MOMENTS], gateway.coordinators.feeds.statuses]),
+        roster.firms if roster else [],
+    )
+    found = replace(found, pace=pace.pace(recent, seated), slow=list(pace.slow_parts(recent, seated)))
     stranded = sorted({name for each in statuses for name in each.stranded})
     problems = [f"{name} cannot reach the store, and sends its clients elsewhere." for name in stranded]
     problems += [
@@ -98,6 +108,7 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
     """Take readings for as long as the gateway runs, so that the charts open with a past."""
     readings = app[_READINGS] = Readings(_KEEP, _SPAN_S)
     watch = app[GATEWAY].store_watch
+    moments = app[_MOMENTS] = deque[list[Status]](maxlen=pace.KEEP)
 
     async def record() -> NoReturn:
         while True:
@@ -106,6 +117,11 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
             statuses = app[GATEWAY].coordinators.feeds.statuses
             gauges = Gauges.of(statuses, app[GATEWAY].admission.gate)
             readings.take(statuses, gauges, time.time(), time.monotonic() - started)
+
+    async def keep_moments() -> NoReturn:
+        while True:
+            await asyncio.sleep(pace.EVERY_S)
+            moments.append(app[GATEWAY].coordinators.feeds.statuses)
 
     async def note_servers() -> NoReturn:
         while True:
@@ -127,7 +143,10 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
                     noted.add(grant)
             await asyncio.sleep(_NOTE_SERVERS_S)
 
-    tasks = [asyncio.create_task(persist(job)) for job in (record, note_servers, note_grants, watch.run)]
+    tasks = [
+        asyncio.create_task(persist(job))
+        for job in (record, keep_moments, note_servers, note_grants, watch.run)
+    ]
     yield
     for task in tasks:
         task.cancel()

@@ -27,7 +27,7 @@ from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, refer
 from enbanc.store.tables.sessions import Sessions, lock_for
 from enbanc.store.tables.uptime import Uptime
 
-_SESSIONS = layout(MIGRATIONS)["sessions"]
+_SESSIONS, _TIMINGS = map(layout(MIGRATIONS).__getitem__, ("sessions", "timings"))
 _TRIES = 10
 _EXPIRED = "EXISTS (SELECT 1 FROM expiries WHERE expiries.id = tombstones.id)"
 _OF_COPY = {
@@ -183,6 +183,7 @@ class Undeleter:
         insert = f"""INSERT INTO sessions ({", ".join(row)}) SELECT * FROM {{batch}} WHERE TRUE
                      ON CONFLICT DO NOTHING RETURNING 1"""
         scopes = _split(row["scopes"])
+        timing = await self._copy.read(f"SELECT * FROM timings WHERE {same('session_id', '$1')}", name)
         return lock_for(name, user, scopes, row["once"], row["packs"]), [
             Statement("INSERT INTO undeletions VALUES ($1, $2) ON CONFLICT DO NOTHING", session[:2]),
             Statement(f"DELETE FROM expiries WHERE {same('id', '$1')}", (name,)),
@@ -194,6 +195,10 @@ class Undeleter:
                     FROM {{batch}} CROSS JOIN sessions AS s WHERE {same("s.id", "$1")}""",
                 (name,),
                 Batch("start INTEGER, stop INTEGER, data {blob}", pages),
+            ),
+            Statement(
+                "INSERT INTO timings SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING",
+                batch=Batch(_TIMINGS.declare(_TIMINGS.columns), timing),
             ),
             *await self._referring(name, user, scopes),
             *(await self._holding(name, row["request"]) if row["packs"] else ()),

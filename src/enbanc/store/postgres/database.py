@@ -37,6 +37,7 @@ _DIALECT = {
     "for_share": "FOR SHARE",
     "rewritten_often": "WITH (fillfactor = 30)",
     "unsplit": "WITH (toast_tuple_target = 8160)",  # A row that fits a page is never kept in pieces.
+    "unix_time": "date_part('epoch', clock_timestamp())",
     "random_bytes": "uuid_send(gen_random_uuid())",
     "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",
     "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",

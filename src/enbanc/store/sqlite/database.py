@@ -39,6 +39,7 @@ _DIALECT = {
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
     "unsplit": "",
+    "unix_time": "((julianday('now') - 2440587.5) * 86400)",
     "random_bytes": "randomblob(16)",
     "tables": "(SELECT name FROM sqlite_master WHERE type = 'table')",
     "number_sessions_after": """REPLACE INTO sqlite_sequence (rowid, name, seq)

@@ -20,6 +20,7 @@ from enbanc.store.tables import chunks, recipes, segments
 from enbanc.store.tables import scopes as terms
 from enbanc.store.tables.queue import Ticket
 from enbanc.store.tables.rosters import CURRENT
+from enbanc.store.tables.timings import Preparation
 from enbanc.store.tables.uptime import MINUTES
 
 _COLUMNS = """CASE WHEN s.checksum = {checksum}(s.request) THEN s.request ELSE {no_bytes} END,
@@ -56,6 +57,12 @@ class Conditions(NamedTuple):
     """It finds a row, or else the session counts as deleted."""
 
 
+class Progress(NamedTuple):
+    tokens: int
+    finish_reason: FinishReason | None
+    owner: str | None
+
+
 _ALWAYS, _PLAIN = Conditions(), Ticket()
 
 
@@ -80,6 +87,7 @@ class Sessions:
         session_id: str | None = None,
         conditions: Conditions = _ALWAYS,
         ticket: Ticket = _PLAIN,
+        preparation: Preparation | None = None,
     ) -> tuple[Session, bool]:
         """The session, and whether this call made it rather than an earlier one with the same key.
 
@@ -100,8 +108,9 @@ class Sessions:
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
-                 tier, warm, unread, tag, prompt_tokens, packs)
-                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}), $13, $14, $15, $16, $17, $18
+                 tier, warm, unread, tag, prompt_tokens, packs, accepting_ms, masking_ms)
+                SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}),
+                       $13, $14, $15, $16, $17, $18, $19, $20
                 FROM rosters WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             (
@@ -115,6 +124,7 @@ class Sessions:
                 *ticket,
                 len(new.prompt),
                 record.packs,
+                *(preparation or (None, None)),
             ),
             guard=True,
         )
@@ -177,13 +187,14 @@ class Sessions:
         """With `Detail.STATE`."""
         return await self._find(Detail.STATE, _CHOSEN, _NONE_LOST, batch=_ids(sessions))
 
-    async def progress(self, sessions: Sequence[str]) -> dict[str, tuple[int, FinishReason | None]]:
-        """Each session's count of tokens and finish reason: much lighter than `get_many`."""
-        sql = f"SELECT s.id, coalesce(live.count, s.count), s.finish_reason, live.id FROM {_CHOSEN}"
+    async def progress(self, sessions: Sequence[str]) -> dict[str, Progress]:
+        """Much lighter than `get_many`."""
+        sql = f"""SELECT s.id, coalesce(live.count, s.count), s.finish_reason, live.owner, live.id
+                  FROM {_CHOSEN}"""
         rows = await read_whole(self._database, sql, _NONE_LOST, batch=_ids(sessions))
-        for session, _, finish_reason, live in rows:
+        for session, _, finish_reason, _, live in rows:
             _require_live(session, finish_reason, live)
-        return {session: (count, finish_reason) for session, count, finish_reason, _ in rows}
+        return {row[0]: Progress(*row[1:4]) for row in rows}
 
     async def require_open_whole(self) -> None:
         """For an answer that counts the open sessions."""

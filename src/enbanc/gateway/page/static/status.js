@@ -100,6 +100,7 @@ function show(report) {
     : "No one firm sets the pace.";
   plotted = report;
   showFigures();
+  byId("pace").append(...report.slow.map((part) => ` ${part.detail}`));
   const slowest = highest(firms.flatMap((firm) => firm.latency_history));
   const ailingFirst = firms.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
   byId("firms").replaceChildren(...ailingFirst.map((firm) => firmRow(firm, slowest, recent.at)));

@@ -1,0 +1,98 @@
+"""Which part the status calls slow, from scripted statuses."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from enbanc.coordinator.firms.delays import with_sample
+from enbanc.coordinator.placement.lag import Lag
+from enbanc.domain.health import Pace, Slow
+from enbanc.gateway.status.pace import Recent, pace, slow_parts
+from enbanc.wire.feed import Delays, ServerStatus, Spent, Status
+from enbanc.wire.link import ServerReport
+from tests.gateway.test_status import server, status
+
+
+def worked(
+    samples: int, answer_s: float = 0.05, backlog_s: float = 0, *, full: bool = False, **told: float
+) -> Delays:
+    """By default, a round trip of 20 ms and passes of 20 ms."""
+    lag, delays = Lag(), Delays()
+    lag.answer_s, lag.usual_s = answer_s, answer_s + backlog_s
+    for _ in range(samples):
+        delays = with_sample(
+            delays, lag, ServerReport(**{"round_trip_s": 0.02, "pass_s": 0.02} | told), full=full
+        )
+    return delays
+
+
+def moment(seconds: int, servers: list[ServerStatus], firms: dict[str, float], **causes: float) -> Status:
+    """`firms` and `causes` are shares of one session's time. Rounds take the rest."""
+    found, causes["rounds"] = status(*servers), 1 - sum((firms | causes).values())
+    found.spent = Spent(
+        seconds, *({name: seconds * share for name, share in x.items()} for x in (causes, firms))
+    )
+    return found
+
+
+def judged(at: Callable[[int], Status], first: int = 10, last: int = 20) -> tuple[Pace | None, list[Slow]]:
+    recent = Recent([[at(first)], [at(last)]])
+    return pace(recent, "ab"), list(slow_parts(recent, "ab"))
+
+
+@pytest.mark.parametrize(
+    ("share", "plight", "limit"),
+    [
+        (0.1, {}, None),
+        (0.2, {"answer_s": 0.065, "round_trip_s": 0.035}, None),
+        (0.6, {"answer_s": 0.12, "pass_s": 0.1}, "compute"),
+        (0.6, {"answer_s": 0.22, "pass_s": 0.1}, "compute"),
+        (0.6, {"backlog_s": 0.3}, "compute"),
+        (0.6, {"answer_s": 0.2}, "link"),
+        (0.6, {"answer_s": 0.5, "round_trip_s": 0.15}, "link"),
+        (0.6, {"answer_s": 0.2, "round_trip_s": 0.15}, "distance"),
+        (0.87, {}, "stalls"),
+        (0.1, {"full": True}, "space"),
+    ],
+)
+def test_the_firm_that_sets_the_pace_is_named_with_its_limit(
+    share: float, plight: dict[str, Any], limit: str | None
+) -> None:
+    def at(n: int) -> Status:
+        servers = [server("a", delays=worked(n)), server("b", delays=worked(n, **plight))]
+        return moment(n, servers, {"b": share})
+
+    found, others = judged(at)
+    assert (found and (found.firm, found.limit), others) == (limit and ("b", limit), [])
+    assert judged(at, 20, 20) == (None, []), "nothing was written lately"
+    assert judged(at, 20, 10) == (None, []), "the coordinator has restarted"
+
+
+def test_one_slow_server_is_not_hidden_by_its_firms_others() -> None:
+    def at(n: int) -> Status:
+        quick = [server(firm, number, delays=worked(n)) for firm in "ab" for number in range(3)]
+        return moment(n, [*quick, server("a", 3, delays=worked(n, 0.11, round_trip_s=0.08))], {"a": 0.4})
+
+    found, _ = judged(at)
+    assert found is not None
+    assert found.detail == (
+        "Sessions waited for it 40% of the time. "
+        "The answers of a/3 take 110 ms, and the other firms' 50 ms. Of that, 80 ms is the round trip."
+    )
+
+
+def test_a_slow_twin_that_nobody_waits_for_sets_no_pace_and_its_backlog_is_no_answers_time() -> None:
+    def at(n: int) -> Status:
+        quick = [server(firm, delays=worked(n)) for firm in "ab"]
+        return moment(n, [*quick, server("a", 1, delays=worked(n, 1.5, 52.5))], {"a": 0.1})
+
+    detail = "The answers of a/1 take 1,500 ms, and a twin's 50 ms."
+    assert judged(at) == (None, [Slow("server", "a/1", detail)])
+
+
+def test_prompts_that_are_being_read_neither_blame_a_firm_nor_hide_one() -> None:
+    assert judged(lambda n: moment(n, [], {}, reading=1)) == (None, [])
+    found, _ = judged(lambda n: moment(n, [], {"b": 0.15}, reading=0.8))
+    assert found is not None
+    assert found.firm == "b"
