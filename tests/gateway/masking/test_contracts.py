@@ -1,12 +1,15 @@
 """A long contract at the gateway, with the real model."""
 
 import asyncio
+import io
 import json
 import threading
+import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import docx
 import pytest
 
 from enbanc.gateway.masking import detector
@@ -94,6 +97,17 @@ async def test_long_searches_tell_their_progress_and_hold_up_no_short_one(
         done, failed = [(await Stream(each).rest())[-1] for each in (first, second)]
     assert (done.name, done.data) == ("preview", await rig.user.call("POST", "/v1/masks", json=body))
     assert (failed.name, failed.data["error"]["param"]) == ("error", "mask")
+
+
+async def test_a_word_file_of_128000_tokens_opens(rig: Rig) -> None:
+    clause = CLAUSE.format(1).strip()
+    body = f"<w:body>{f'<w:p><w:r><w:t>{clause}</w:t></w:r></w:p>' * 5000}".encode()
+    docx.Document().save(empty := io.BytesIO())
+    with zipfile.ZipFile(empty) as source, zipfile.ZipFile(file := io.BytesIO(), "w") as to:
+        for name in source.namelist():
+            to.writestr(name, source.read(name).replace(b"<w:body>", body), zipfile.ZIP_DEFLATED)
+    text = (await rig.user.call("POST", "/v1/documents/text", data=file.getvalue()))["text"]
+    assert text.split("\n\n") == [clause] * 5000 and len(rig.spell(text)) > 128_000
 
 
 async def test_names_far_into_a_contract_are_found_from_excerpts() -> None:

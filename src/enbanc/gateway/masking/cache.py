@@ -3,14 +3,16 @@
 import time
 from collections import OrderedDict
 from collections.abc import Hashable
-from typing import Any, NamedTuple
+from dataclasses import dataclass
+from typing import Any
 
 _MOST_BYTES = 64 << 20
 _BYTES_AN_ENTRY = 600
 _KEPT_S = 3600.0
 
 
-class _Entry(NamedTuple):
+@dataclass(slots=True)
+class _Entry:
     value: Any
     size: int
     used_at: float
@@ -24,9 +26,10 @@ class Cache:
         self._room = most_bytes
 
     def get(self, user: str, key: Hashable) -> Any:
-        if (entry := self._entries.get((user, key))) is None:
+        if (entry := self._entries.get(hers := (user, key))) is None:
             return None
-        self.put(user, key, entry.value, entry.size)
+        entry.used_at = time.monotonic()
+        self._entries.move_to_end(hers)
         return entry.value
 
     def put(self, user: str, key: Hashable, value: object, size: int) -> None:

@@ -17,7 +17,7 @@ from enbanc.gateway.http.replies import reply
 routes = web.RouteTableDef()
 
 _MOST_BYTES = 10 << 20
-_READING_S = 20.0
+_READING_S = 60.0
 _READERS = web.AppKey("readers", asyncio.Semaphore)
 _turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 

@@ -1,6 +1,6 @@
 """Times masking and reading files: `python -m enbanc.lab.study.masking_times TEXT...`.
 
-Each text file is a contract. It gets an instruction, then another, and then an edit in its middle.
+Each text file is a contract. It gets one instruction after another, and at last an edit in its middle.
 """
 
 import asyncio
@@ -38,7 +38,9 @@ async def _mask(contract: str) -> None:
     searched, offsets, source = None, None, Source()
     for request, text in {
         "first": f"{contract}\n\nDraft a clause that limits liability to the fees of a year.",
-        "second": f"{contract}\n\nDraft a clause that lets Quillon Ltd end this on notice.",
+        "second": f"{contract}\n\nDraft a clause that lets either side end this on notice of ninety days, "
+        "and says what is then owed for work that was done before.",
+        "with a new name": f"{contract}\n\nDraft a clause that lets Quillon Ltd end this on notice.",
         "masked like it": f"{contract}\n\nDraft a clause on yearly audits of the supplier's books.",
         "edited": f"{edited}\n\nDraft a waiver of any claim that is not made within a year.",
     }.items():
@@ -50,7 +52,7 @@ async def _mask(contract: str) -> None:
             kinds, source = forms.added_to(found.items()), source._replace(found=inherited)
             hidden = hide([text], kinds, Terms(), source, ordinary, earlier=searched)
         searched, offsets = hidden.searched, forms.offsets
-        source = Source(hidden.masks, {}, hidden.texts) if request == "second" else Source()
+        source = Source(hidden.masks, {}, hidden.texts) if request == "with a new name" else Source()
     with _timed(f"revealing {len(hidden.masks):,} placeholders"):
         assert Masking("", (), hidden.masks, Terms(), rule=RULE).reveal(hidden.texts[0]) == text
     detector.close()

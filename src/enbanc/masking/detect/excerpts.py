@@ -7,7 +7,7 @@ defined terms. See journal/masking-whole-contracts.md.
 import itertools
 import re
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterator, Sequence
 from typing import NamedTuple
 
 from enbanc.masking.detect.passages import PROSE
@@ -38,11 +38,11 @@ class Readings:
     def __init__(self) -> None:
         self._counts = Counter[int]()
 
-    def familiar(self, keys: Iterable[int]) -> frozenset[int]:
+    def familiar(self, keys: Collection[int]) -> frozenset[int]:
         """Counts the next passage's candidates, and gives those that it need not read."""
-        counts, keys = self._counts, set(keys)
+        counts = self._counts
         counts.update(keys)
-        return frozenset(key for key in keys if counts[key] > (1 if key < 0 else _READINGS))
+        return frozenset([key for key in keys if counts[key] > (1 if key < 0 else _READINGS)])
 
 
 def candidates(tokens: Tokens, ordinary: Ordinary) -> Iterator[Candidate]:

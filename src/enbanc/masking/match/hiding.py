@@ -159,34 +159,46 @@ def _spans(
             if end > starts[number]:
                 spans[number].append((start, end, kind))
                 matched.add(term)
-    clipped = [
-        [
-            (at, min(at + LONGEST_MASK, end), kind)
-            for start, end, kind in _merged(own)
-            for at in range(max(start, least), end, LONGEST_MASK)
-        ]
-        for own, least in zip(spans, starts, strict=True)
-    ]
+    clipped = [list(_clipped(_merged(own), least)) for own, least in zip(spans, starts, strict=True)]
     return clipped, matched, occurring
 
 
-def _merged(spans: Sequence[_Span]) -> list[_Span]:
-    """Overlapping spans become one, so that no part of either is left in the clear.
-
-    It has the kind of the first and longest, among those that add something to the spans given before them.
-    """
-    joints, adding = bytearray(2 * max((end for _, end, _ in spans), default=0)), []
+def _clipped(spans: Iterable[_Span], least: int) -> Iterator[_Span]:
     for start, end, kind in spans:
-        if joints.find(0, 2 * start, 2 * end - 1) >= 0:  # Each character, and each gap between two
-            joints[2 * start : 2 * end - 1] = b"\1" * (2 * (end - start) - 1)
+        start = least if start < least else start
+        while end - start > LONGEST_MASK:
+            yield start, start + LONGEST_MASK, kind
+            start += LONGEST_MASK
+        yield start, end, kind
+
+
+def _merged(spans: Sequence[_Span]) -> Iterator[_Span]:
+    """Overlapping spans become one, so that no part of either is left in the clear."""
+    group, last, is_mixed = list[int](), 0, False
+    for number in [*sorted(range(len(spans)), key=[span[0] for span in spans].__getitem__), None]:
+        if group and (number is None or spans[number][0] >= last):
+            first, _, kind = spans[group[0]]
+            yield (
+                first,
+                last,
+                _kind([spans[each] for each in sorted(group)], first, last) if is_mixed else kind,
+            )
+            group, is_mixed = [], False
+        if number is not None:
+            group.append(number)
+            _, end, kind = spans[number]
+            last, is_mixed = end if end > last else last, is_mixed or kind != spans[group[0]][2]
+
+
+def _kind(spans: Iterable[_Span], first: int, last: int) -> str:
+    """That of the first and longest. One that adds nothing to those given before it has no say."""
+    covered, adding = bytearray(2 * (last - first)), []
+    for start, end, kind in spans:
+        low, high = 2 * (start - first), 2 * (end - first) - 1  # Each character, and each gap between two
+        if covered.find(0, low, high) >= 0:
+            covered[low:high] = b"\1" * (high - low)
             adding.append((start, -end, kind))
-    merged: list[_Span] = []
-    for start, end, kind in sorted(adding):
-        if merged and start < merged[-1][1]:
-            merged[-1] = (merged[-1][0], max(-end, merged[-1][1]), merged[-1][2])
-        else:
-            merged.append((start, -end, kind))
-    return merged
+    return min(adding)[2]
 
 
 def _read_by_firms(texts: Sequence[str], source: Source) -> list[bytes]:

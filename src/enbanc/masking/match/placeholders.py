@@ -58,9 +58,12 @@ class Placeholders:
         label = self._parties.label(self._traits(spelling, kind), lambda: self._number(kind))
         if label in self._own_labels:
             label = self._renumbered[label] = self._renumbered.get(label) or self._number(kind_of(label))
-        first = [label, label.upper()] if spelling.isupper() else [label]
-        forms = itertools.chain(first, (f"{label}-{number}" for number in itertools.count(2)))
-        self._taken.add(placeholder := next(f"[{form}]" for form in forms if f"[{form}]" not in self._taken))
+        placeholder, numbers = f"[{label}]", itertools.count(2)
+        if placeholder in self._taken and spelling.isupper():
+            placeholder = placeholder.upper()
+        while placeholder in self._taken:
+            placeholder = f"[{label}-{next(numbers)}]"
+        self._taken.add(placeholder)
         return placeholder
 
     def _traits(self, spelling: str, kind: str) -> Traits:

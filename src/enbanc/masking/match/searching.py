@@ -55,7 +55,7 @@ class Search:
         endings = self.searched.endings[key] = self.earlier.endings.get(key) or rest.endings(term)
         known = key in self.earlier.matches and rest.settled > 0
         if known and not rest.may_end_in(endings):
-            return self._matches(key, lambda *_: (), known=True)
+            return self._kept(key, rest.settled)
         known = known and rest.has_lead_for(term)
         return self._matches(key, lambda haystack, new: haystack.find(term, whole, new), known=known)
 
@@ -67,12 +67,16 @@ class Search:
     def _all(self) -> Haystack:
         return Haystack(self._joined, self._ordinary, self._effort) if self._rest.start else self._rest
 
+    def _kept(self, key: int, settled: int) -> list[Match]:
+        earlier = self.earlier.matches.get(key, [])
+        matches = self.searched.matches[key] = earlier[: bisect.bisect(earlier, (settled + 1,))]
+        self._effort.spend(len(matches))
+        return matches
+
     def _matches(
         self, key: int, search: Callable[[Haystack, bool], Iterable[Place]], *, known: bool
     ) -> list[Match]:
-        settled, earlier = self._rest.settled * known, self.earlier.matches.get(key, [])
-        matches = self.searched.matches[key] = earlier[: bisect.bisect(earlier, (settled + 1,))]
-        self._effort.spend(len(matches))
+        matches = self._kept(key, settled := self._rest.settled * known)
         for last, start, end in sorted(set(search(self._rest if settled else self._all, settled > 0))):
             number = bisect.bisect(self._starts, start) - 1
             offset = self._starts[number]
