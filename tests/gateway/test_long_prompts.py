@@ -98,7 +98,7 @@ async def test_only_what_is_new_to_this_user_is_tokenized(rig: Rig, split_length
 def test_the_cache_is_bounded(
     tokenizer: Tokenizer, split_lengths: list[int], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(token_cache, "_MOST_BYTES", 16_000)
+    monkeypatch.setattr(token_cache, "_MOST_BYTES", 32_000)
     cache = TokenCache()
     for seed in (0, 1, 2, 0):
         split_lengths.clear()

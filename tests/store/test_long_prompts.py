@@ -108,6 +108,7 @@ async def test_a_read_brings_only_what_is_asked_for(store: Store) -> None:
     whole = await save(store, "As Party 777 says. " + TEXT)
     state, text = [await store.sessions.get(whole.id, detail) for detail in (Detail.STATE, Detail.TEXT)]
     assert (state.prompt_text, text.prompt_text, text.messages) == ("", whole.prompt_text, whole.messages)
+    assert (await store.sessions.get(whole.id, Detail.MASKING)).masking == whole.masking
     for part in state, text:
         assert (part.preview, part.masking.masks) == (whole.preview, whole.masking.masks)
         assert (len(part.prompt), part.prompt[-240:]) == (len(whole.prompt), whole.prompt[-240:])

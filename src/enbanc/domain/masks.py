@@ -136,7 +136,8 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
 
         A bare label that the prompt had is her own word, as when a contract calls its sides Party 1 and 2.
         """
-        found, own = _LEFT_OVER.finditer(text if self.masks else ""), self.own_labels()
+        found = list(_LEFT_OVER.finditer(text if self.masks else ""))
+        own = self.own_labels() if found else set()
         left = (each[0] for each in found if not (each["bare"] and (each[0] in own or _is_prose(each, ""))))
         return list(dict.fromkeys(left))
 

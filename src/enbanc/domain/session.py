@@ -27,6 +27,8 @@ class Detail(enum.Enum):
     """What lists and streams need: its length, preview, masks and `LastTokens`. Its texts are empty."""
     TEXT = enum.auto()
     """Also `prompt_text` and `messages`."""
+    MASKING = enum.auto()
+    """Also the masked texts: all but the tokens."""
     WHOLE = enum.auto()
 
 

@@ -18,7 +18,7 @@ from enbanc.domain.request import (
     resolve_tidied,
     tidied,
 )
-from enbanc.domain.session import NewSession
+from enbanc.domain.session import Detail, NewSession
 from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
@@ -60,8 +60,6 @@ class Drafts:
         self.masker = Masker(store)
         self._store, self._catalog, self._limits = store, catalog, limits
         self._tokenizing, self._cache = Tokenizing(), TokenCache()
-        self._token_ids: dict[int, int] = {}
-        """One object for each id, so that a waiting prompt takes 8 bytes a token rather than 40."""
 
     def forget(self, user: str) -> None:
         self.masker.detector.cache.forget(user)
@@ -120,7 +118,7 @@ class Drafts:
         sources = Sources()
         referred = request.referred if isinstance(request, ResponseSessionRequest) else ()
         for name in dict.fromkeys(filter(None, (request.parent, request.mask_like, *referred))):
-            draft = await self._store.sessions.read(name)
+            draft = await self._store.sessions.read(name, 0, Detail.MASKING)
             if draft is None or draft.session.user != user.id:
                 raise no_such_parent("mask_like" if name == request.mask_like else "parent")
             sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)
@@ -140,10 +138,11 @@ class Drafts:
             roster = replace(roster, context=roster.context + more + limits.output_tokens)
             limits = replace(limits, prompt_tokens=longest + more)
         split = partial(self._cache.split, user.id, tokenizer, longest + max(longest, _GIVE_UP_AFTER))
-        encode, chat = partial(tokenizer.encode_whole, split=split), tokenizer.encode_messages
+        encode = partial(tokenizer.encode if to_mask else tokenizer.encode_whole, split=split)
+        chat = partial(tokenizer.encode_messages, split=split)
         field = "messages" if request.messages else "prompt"
         try:
-            return resolve_tidied(request, roster, encode, limits, chat=partial(chat, split=split))
+            return resolve_tidied(request, roster, encode, limits, chat=chat)
         except TooManyTokens as error:
             raise overlong.unread(error, tokenizer, field, longest, room) from None
         except Overlong as error:
@@ -168,7 +167,7 @@ class Drafts:
         return NewSession(
             user=user.id,
             roster=entry.id,
-            prompt=list(map(self._token_ids.setdefault, prompt, prompt)),
+            prompt=self._cache.interned(prompt) if isinstance(request.prompt, list) else prompt,
             settings=settings,
             prompt_text=text,
             messages=request.messages,

@@ -3,7 +3,6 @@
 import hashlib
 import re
 import threading
-from array import array
 from collections.abc import Iterator
 from itertools import islice
 
@@ -34,30 +33,35 @@ class TokenCache:
     def __init__(self) -> None:
         self._entries = Cache(_MOST_BYTES)
         self._lock = threading.Lock()
+        self._ids: dict[int, int] = {}
+
+    def interned(self, tokens: list[int]) -> list[int]:
+        """With one object for each id, so that a prompt takes 8 bytes a token rather than 40."""
+        return list(map(self._ids.setdefault, tokens, tokens))
 
     def split(self, user: str, tokenizer: Tokenizer, most: int, text: str) -> list[int]:
         """As `tokenizer.split_each([text])[0]`. It gives up soon after `most` tokens."""
         if len(text) < _STRETCH:
-            return tokenizer.split_each([text])[0]
-        tokens, [lead], stretches = array("I"), tokenizer.split_each([_LEAD]), _stretches(tokenizer, text)
+            return self.interned(tokenizer.split_each([text])[0])
+        tokens, [lead], stretches = list[int](), tokenizer.split_each([_LEAD]), _stretches(tokenizer, text)
         skipped = 0
         while some := list(islice(stretches, _AT_ONCE)):
             if len(tokens) > most:
-                raise TooManyTokens(tokens.tolist(), text)
+                raise TooManyTokens(tokens, text)
             keys = [hashlib.sha256((tokenizer.fingerprint + each).encode()).digest() for each in some]
             with self._lock:
                 known = {key: ids for key in keys if (ids := self._entries.get(user, key))}
             if new := {key: each for key, each in zip(keys, some, strict=True) if key not in known}:
                 _require_few(tokenizer, "".join(new.values()), most, text)
                 split = tokenizer.split_each(list(new.values()))
-                known |= {key: array("I", ids) for key, ids in zip(new, split, strict=True)}
+                known |= {key: tuple(self.interned(ids)) for key, ids in zip(new, split, strict=True)}
                 with self._lock:
                     for key in new:
-                        self._entries.put(user, key, known[key], 4 * len(known[key]))
+                        self._entries.put(user, key, known[key], 8 * len(known[key]))
             for key in keys:
                 tokens += known[key][skipped:]
                 skipped = len(lead)
-        return tokens.tolist()
+        return tokens
 
     def forget(self, user: str) -> None:
         with self._lock:

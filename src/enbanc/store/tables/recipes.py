@@ -24,13 +24,13 @@ TEXT = 2
 """The part that has `prompt_text`."""
 _SHORTEST, _LONGEST = 640, 2000
 _WINDOW = 24
-_MIXERS = 0x9E3779B97F4A7C15, 0xC2B2AE3D27D4EB4F, 0xD6E8FEB86659FD93
+_MIXER = 0x9E3779B97F4A7C15
 _PLACES = 1 << 20
-_PARTS = {Detail.STATE: 2, Detail.TEXT: 4, Detail.WHOLE: 7}
+_PARTS = {Detail.STATE: 2, Detail.TEXT: 4, Detail.MASKING: 6, Detail.WHOLE: 7}
 _Turns = tuple[Turn, ...]
 _Choices = tuple[tuple[tuple[str, str], ...], Terms, tuple[str, ...], str]
 _DECODERS: list[msgspec.json.Decoder[Any]] = [
-    msgspec.json.Decoder(kind) for kind in (tuple[Mask, ...], _Choices, str, _Turns, list[int], str, _Turns)
+    msgspec.json.Decoder(kind) for kind in (tuple[Mask, ...], _Choices, str, _Turns, str, _Turns, list[int])
 ]
 
 
@@ -99,8 +99,8 @@ class Recipe(msgspec.Struct):
                 return None
             values.append(decoder.decode(content))
         masks, (absent_names, terms, unmatched, abridged), *rest = values
-        unread = ["", (), LastTokens(self.prompt_tokens, self.short.prompt), abridged, ()]
-        text, messages, prompt, sent, sent_messages = rest + unread[len(rest) :]
+        unread = ["", (), abridged, (), LastTokens(self.prompt_tokens, self.short.prompt)]
+        text, messages, sent, sent_messages, prompt = rest + unread[len(rest) :]
         masking = self.short.masking and replace(
             self.short.masking,
             prompt=sent,
@@ -127,22 +127,22 @@ def is_long(new: NewSession) -> bool:
 
 
 def parts(new: NewSession) -> list[object]:
-    own = [new.prompt_text, new.messages, new.prompt]
+    own = [new.prompt_text, new.messages]
     if (masking := new.masking) is None:
-        return [(), (new.absent_names, Terms(), (), ""), *own, "", ()]
+        return [(), (new.absent_names, Terms(), (), ""), *own, "", (), new.prompt]
     choices = new.absent_names, masking.terms, masking.unmatched, masking.abridged_prompt()
-    return [masking.masks, choices, *own, masking.prompt, masking.messages]
+    return [masking.masks, choices, *own, masking.prompt, masking.messages, new.prompt]
 
 
 def cut(part: object) -> Cut:
-    """Each chunk ends, among the lengths allowed, where the next `_WINDOW` bytes have the least hash."""
+    """Each chunk ends, among the lengths allowed, where a hash of the bytes that follow is least."""
     import numpy as np  # Store nodes and most commands never need it.
 
     content, ends = msgspec.json.encode(part), [0]
     if (count := len(content) - _WINDOW) >= _LONGEST:
-        hashes = np.zeros(count, np.uint64)
-        for at, mixer in enumerate(_MIXERS):
-            hashes += np.ndarray(count, "<u8", content, 8 * at, (1,)) * np.uint64(mixer)
+        hashes = np.ndarray(count, "<u8", content, 0, (1,)) * np.uint64(_MIXER)
+        hashes += np.ndarray(count, "<u8", content, _WINDOW - 8, (1,))
+        hashes *= np.uint64(_MIXER)
         while (start := ends[-1]) + _LONGEST <= count:
             ends.append(start + _SHORTEST + int(hashes[start + _SHORTEST : start + _LONGEST].argmin()))
     return Cut([content[start:end] for start, end in pairwise(ends)], content[ends[-1] :], _digest(content))
