@@ -22,7 +22,7 @@ LONG = 4096
 """A prompt of fewer tokens is kept whole in its session's row, and costs no further statement."""
 TEXT = 2
 """The part that has `prompt_text`."""
-_SHORTEST, _LONGEST = 640, 2000
+_SHORTEST, _LONGEST = 384, 1536
 _WINDOW = 24
 _MIXER = 0x9E3779B97F4A7C15
 _PLACES = 1 << 20
