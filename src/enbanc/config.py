@@ -124,6 +124,11 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
         int, _help("The most tokens to keep for ended sessions and published precedents.", ge=0, le=10**9)
     ] = DEFAULT_CACHE_TOKENS
     cache_mib: Annotated[int, _help("The most memory that those may take, in MiB.", ge=0)] = DEFAULT_CACHE_MIB
+    open_tokens: Annotated[
+        int, _help("The most tokens to hold ready to score, or 0 for all. The rest are parked.", ge=0)
+    ] = 0
+    """For a model on an accelerator, whose memory is smaller than the host's. It is off because a model on a
+    processor gains no room by it. See journal/long-texts.md."""
     record: Annotated[str | None, _help("A file to note what was disclosed in.", extra=_PATH)] = None
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a link.", ge=1)] = 4.0
     twins: Annotated[
@@ -147,6 +152,9 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     ] = []
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0
     position_us: Annotated[float, _help("Injected: the microseconds that each token adds.", ge=0)] = 0.0
+    context_ns: Annotated[float, _help("Injected: nanoseconds for each token held by a pass.", ge=0)] = 0.0
+    pair_ns: Annotated[float, _help("Injected: nanoseconds for each token before a new one.", ge=0)] = 0.0
+    restore_us: Annotated[float, _help("Injected: microseconds for each token brought back.", ge=0)] = 0.0
     state_us: Annotated[float, _help("Injected: the microseconds of a port for a token's state.", ge=0)] = 0.0
     stall_rate: Annotated[float, _help("Injected: the share of passes that stall.", ge=0, le=1)] = 0.0
     stalls_per_s: Annotated[float, _help("Injected: stalls a second, at random times.", ge=0)] = 0.0

@@ -68,6 +68,22 @@ class Tuning:
     beat_grace_s: float = 0.03
     """A twin whose beat is this late is reported as frozen."""
 
+    # Long texts: worker/long_reads.py, placement/pairs.py, journal/long-texts.md
+    long_text: float = 4096
+    """From this many tokens a text keeps to two servers of each firm, and is read in passes of its own."""
+    turn_s: float = 0.24
+    least_turn: float = 0.2
+    """Such a pass ends at a multiple of the first, and reads for at least the second as a share of it."""
+    long_patience_s: float = 30
+    """A text that has waited for this long ranks as one of half its length."""
+    reading_weight: float = 0.5
+    reading_s: float = 3
+    """A server with the second to read counts as holding the first more, as a share of its firm's mean."""
+    swap_gain: float = 0.4
+    """A session under way changes to its other server if that is less burdened by this much."""
+    diverted_price: float = 1
+    """How far the time that servers give to long reads is left out of a node's price."""
+
     # Copying from the session's own text: policy/copying.py
     longest_match: int = 32
     """The most tokens that are compared. At 0 nothing is copied."""

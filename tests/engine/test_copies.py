@@ -121,7 +121,7 @@ def test_a_server_that_returns_with_an_empty_cache_gets_no_share_until_it_has_re
     rig = Busy()
     rig.rounds(20)
     rig.scorers[0] = Scorer(max_entries=1000, audits=True)
-    monkeypatch.setattr(rig.scorers[0]._budget, "reading", lambda *_: 10)
+    monkeypatch.setattr(rig.scorers[0].batcher.budget, "reading", lambda *_: 10)
     rig.connect(0)
     rig.rounds(2)
     for _ in range(5):
@@ -156,7 +156,7 @@ def test_a_server_that_freezes_with_a_part_of_its_share_unscored_is_replaced(mon
     """It has answered every batch, so it is not late, and the other firm has nothing more to say."""
     rig = Busy()
     with monkeypatch.context() as patched:
-        patched.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
+        patched.setattr(rig.scorers[0].batcher.budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
         rig.rounds(31)
     rig.assert_ends_right(links=[1, 2, 3])
 
@@ -165,7 +165,7 @@ def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothi
     """No batch is in flight, so only the alarm for a quiet spell can hand the unscored share over."""
     monkeypatch.setattr(homes, "FEWEST_SESSIONS", 2)  # too few to be lopsided, or moves would keep it busy
     rig = Busy(sessions=4)
-    monkeypatch.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
+    monkeypatch.setattr(rig.scorers[0].batcher.budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
     rig.rounds(2)
     for session in rig.rounds(2):
         rig.engine.close(session)

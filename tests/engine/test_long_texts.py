@@ -202,7 +202,12 @@ def test_a_text_that_nobody_finishes_is_not_kept_for_ever(end):
 
 @pytest.mark.parametrize(("parts", "most_queued"), [(True, 2000), (False, 2000 + 12_800)])
 def test_precedents_keep_within_the_window_and_arrive_whole_and_in_order(parts, most_queued):
-    window, wire, texts, heard = Window(2000, 2000, 2000, STEP_S), [], Texts(lambda _: iter(())), []
+    window, wire, texts, heard = (
+        Window(2000, 2000, 2000, STEP_S),
+        [],
+        Texts(lambda _: iter(()), lambda *_: iter(())),
+        [],
+    )
     news = [Published(1, "a", bytes(range(256)) * 50), Published(1, "a"), Published(1, "b", b"short")]
     publisher = Publisher(window, wire.append, in_parts=parts)
     publisher.add(news)
@@ -221,7 +226,7 @@ def test_precedents_keep_within_the_window_and_arrive_whole_and_in_order(parts, 
 
 
 def test_a_kept_text_goes_when_its_session_is_deleted_or_does_not_return():
-    texts = Texts(lambda _: iter(()))
+    texts = Texts(lambda _: iter(()), lambda *_: iter(()))
     for handle in (1, 2, 3):
         texts.keep(None, handle, b"text")
     texts.erase([1], set())

@@ -18,18 +18,18 @@ from tests.engine.test_room import Roomy, begin, limited, play, running, sizes_a
 
 def without_reading(monkeypatch, rig, link):
     """The server answers, and says that it has a backlog, but never gets to an unread text."""
-    fit = rig.scorers[link]._budget.fit
+    fit = rig.scorers[link].batcher.budget.fit
 
     def neglect(nodes, unread, *rest):
         reads, served = fit(nodes, unread, *rest)
         return reads * (unread < 5), served
 
-    monkeypatch.setattr(rig.scorers[link]._budget, "fit", neglect)
+    monkeypatch.setattr(rig.scorers[link].batcher.budget, "fit", neglect)
 
 
 def timed(monkeypatch, rig, link, token_s=1e-5):
     """The rig's passes take no time, so its servers would seem to have just started."""
-    meter = rig.scorers[link]._meter
+    meter = rig.scorers[link].batcher.meter
     monkeypatch.setattr(meter, "record", lambda *_: None)
     meter.token_s, meter.is_sure = token_s, True
 
@@ -105,7 +105,7 @@ def test_a_session_that_one_firm_has_read_again_stays_there_while_it_waits_for_a
 @pytest.mark.parametrize("tuning", [NO_COPIES, None], ids=["no copies", "copies"])
 def test_a_home_that_claims_a_backlog_for_ever_loses_the_sessions_that_it_neglects(monkeypatch, tuning):
     rig = Busy(tuning=tuning)
-    monkeypatch.setattr(rig.scorers[0]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
+    monkeypatch.setattr(rig.scorers[0].batcher.budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
     monkeypatch.setattr("enbanc.coordinator.placement.dispatch.Dispatch._due_at", lambda *_: 1e9)
     rig.assert_ends_right(steps=1500)
 
@@ -169,7 +169,7 @@ def test_while_a_server_reads_again_the_others_go_on_and_those_that_wait_are_kno
     play(rig, 4)
     lost = {name for name in requests if handle_of(name) in held(rig, 0)}
     monkeypatch.setattr(Budget, "reading", lambda *_: 10)
-    rig.scorers[1]._budget = Budget(Tuning())
+    rig.scorers[1].batcher.budget = Budget(Tuning())
     rig.engine.detach(0)
     del rig.budgets[0]
     play(rig, 2)
@@ -209,7 +209,7 @@ def test_a_stall_of_a_server_that_is_reading_a_lost_ones_sessions_adds_nothing_t
     rig = Busy(3, 24, tuning=NO_COPIES)
     rig.rounds(10)
     without_reading(monkeypatch, rig, 2)
-    monkeypatch.setattr(rig.scorers[2]._budget, "reading", lambda *_: 10)
+    monkeypatch.setattr(rig.scorers[2].batcher.budget, "reading", lambda *_: 10)
     timed(monkeypatch, rig, 2, 0.1)
     rig.engine.detach(0)
     rig.rounds(3, without=[0])
@@ -225,7 +225,7 @@ def test_copies_for_a_false_alarm_go_as_soon_as_the_home_answers_though_it_has_o
     rig.rounds(26, without=[1])
     assert own & held(rig, 2)
     without_reading(monkeypatch, rig, 1)
-    monkeypatch.setattr(rig.scorers[1]._budget, "reading", lambda *_: 10)
+    monkeypatch.setattr(rig.scorers[1].batcher.budget, "reading", lambda *_: 10)
     rig.engine.detach(0)
     rig.rounds(8, without=[0])
     assert not own & held(rig, 2)
@@ -235,7 +235,7 @@ def test_a_server_that_is_reading_for_another_coordinator_is_not_taken_for_froze
     rig = Busy(2, 24, tuning=NO_COPIES)
     rig.rounds(10)
     timed(monkeypatch, rig, 1, 0.1)
-    monkeypatch.setattr(rig.scorers[1]._budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
+    monkeypatch.setattr(rig.scorers[1].batcher.budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
     rig.rounds(3)
     before = held(rig, 0)
     rig.rounds(26, without=[1])

@@ -5,6 +5,7 @@ import pytest
 
 from enbanc.tuning import Tuning
 from enbanc.worker.budget import Budget
+from enbanc.worker.effort import Effort
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 
@@ -53,7 +54,7 @@ def test_the_prompt_that_has_waited_longest_gets_a_share_however_long_it_is():
 def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
     meter, rng = Meter(), np.random.default_rng(0)
     for number, tokens in enumerate(rng.integers(1000, 4000, 48)):
-        meter.record(tokens, 0.02 + tokens * 1e-5 + 0.5 * (number % 10 == 0))
+        meter.record(Effort(tokens), 0.02 + tokens * 1e-5 + 0.5 * (number % 10 == 0))
     assert meter.token_s == pytest.approx(1e-5)
 
 

@@ -105,7 +105,7 @@ class Firms(Rig):
             tokens = work.tokens
             self.up[link] += [answer.payload for answer in work.run()]
         else:
-            tokens = scorer.caches.read_precedents(0)
+            tokens = scorer.caches.read_precedents(0).tokens
             run_chores(scorer.caches.take_chores())
         if link == 0:
             self.charged += tokens

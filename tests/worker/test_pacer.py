@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from enbanc.config import WorkerConfig
+from enbanc.worker.effort import Effort
 from enbanc.worker.pacer import Pacer
 
 
@@ -19,7 +20,7 @@ def pacer(**injected: Any) -> Pacer:
 async def test_no_answer_leaves_before_the_pass_ends() -> None:
     paced = pacer(pass_ms=30, position_us=100)
     before = time.monotonic()
-    assert await paced.run(lambda: "answers", 500, paced.now()) == "answers"
+    assert await paced.run(lambda: "answers", Effort(500), paced.now()) == "answers"
     assert time.monotonic() - before >= 0.080
 
 
@@ -28,7 +29,7 @@ async def test_the_given_share_of_passes_stall_within_the_range(monkeypatch: pyt
     monkeypatch.setattr(time, "sleep", stalls.append)
     paced = pacer(stall_rate=0.1, stall_ms=(200, 800))
     for _ in range(2000):
-        await paced.run(lambda: None, 0, paced.now())
+        await paced.run(lambda: None, Effort(), paced.now())
     assert 160 <= len(stalls) <= 240
     assert 0.2 <= min(stalls) < 0.25 < 0.75 < max(stalls) <= 0.8
 
@@ -37,7 +38,7 @@ async def test_a_random_stall_lengthens_the_pass_that_it_interrupts() -> None:
     paced = pacer(pass_ms=200, stalls_per_s=40, stall_ms=(10, 10))
     stalling = asyncio.create_task(paced.stall_at_random())
     before, started = time.monotonic(), paced.now()
-    await paced.run(lambda: None, 0, started)
+    await paced.run(lambda: None, Effort(), started)
     stalling.cancel()
     assert paced.now() - started >= 0.2
     assert time.monotonic() - before >= 0.21

@@ -87,6 +87,6 @@ def test_a_precedent_is_not_read_at_the_cost_of_an_open_session():
     assert model.computed.keys() == {0, handle_of("open")}  # The probes have handle 0.
     rig.run()
     rig.step(), rig.score(0)
-    while caches.read_precedents(0):
+    while caches.read_precedents(0).tokens:
         pass
     assert caches.use.published == 500

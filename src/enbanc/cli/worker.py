@@ -25,6 +25,7 @@ from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.consortium import Survey, survey
 from enbanc.worker.joining.join import enrol, read_kit
 from enbanc.worker.node import Worker
+from enbanc.worker.pool import Limits
 from enbanc.worker.status.local import ask_locally
 from enbanc.worker.status.words import describe
 
@@ -134,7 +135,8 @@ def _report(subject: Path | str, findings: Iterable[Finding]) -> bool:
 
 
 def _load(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
-    return Holdings.load(settings.models, len(set(settings.coordinators)))
+    limits = Limits(settings.open_tokens, settings.cache_tokens, settings.cache_mib << 20)
+    return Holdings.load(settings.models, len(set(settings.coordinators)), limits)
 
 
 def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig]) -> None:

@@ -256,6 +256,8 @@ class Coordinator:
             silent=silent,
             paused=self._sessions.paused,
             queue=self._sessions.queue(),
+            reading=(reading := self._sessions.reading()),
+            queue={name: each for name, each in self._sessions.queue().items() if name not in reading},
             spending=spending,
             spans={roster: panel.engine.span for roster, panel in panels.items()},
             servers=[server.status() for server in self._links.servers.values()],

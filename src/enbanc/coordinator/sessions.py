@@ -16,6 +16,7 @@ from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement.states import Event
 from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.coordinator.timing.stints import Stints
+from enbanc.domain.events import Reading
 from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
@@ -89,6 +90,9 @@ class OwnedSessions:
             for name, draft in self.held.items()
             if (held_back := name in draft.panel.engine.held_back) or not draft.tokens
         }
+
+    def reading(self) -> dict[str, Reading]:
+        return {name: each for panel in self._panels for name, each in panel.engine.reading().items()}
 
     def epochs(self) -> dict[str, int]:
         return {name: draft.session.epoch for name, draft in self.held.items()}

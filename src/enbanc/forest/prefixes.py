@@ -1,6 +1,7 @@
 """Finds, among many runs of tokens, the one that starts most like a given run."""
 
 import bisect
+from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 import numpy as np
@@ -27,6 +28,9 @@ class Prefixes(Generic[_Value]):
 
     def __len__(self) -> int:
         return len(self._runs)
+
+    def __iter__(self) -> Iterator[_Value]:
+        return iter(self._values)
 
     def add(self, tokens: I32, value: _Value) -> None:
         self.distinct += len(tokens) - self.longest(tokens)[0]

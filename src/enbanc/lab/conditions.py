@@ -126,6 +126,13 @@ NAMED: dict[str, Callable[[], Conditions]] = {
     "full-drafter": lambda: replace(reference(), drafter=Drafter("public", pass_ms=20, position_us=10)),
     "large-models": _varied(lambda _, firm: replace(firm, position_us=60, servers=4), drafter=_SMALL_DRAFTER),
     "two-servers": _varied(lambda _, firm: replace(firm, position_us=60, servers=2), drafter=_SMALL_DRAFTER),
+    "long-context": _varied(
+        lambda _, firm: replace(
+            firm, position_us=60, servers=4, context_ns=75, pair_ns=2.5, restore_us=5, open_tokens=430_000
+        ),
+        drafter=_SMALL_DRAFTER,
+        cache_tokens=2_000_000,
+    ),
 }
 
 

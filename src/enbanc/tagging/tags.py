@@ -24,8 +24,16 @@ async def shared_secret(store: Store) -> bytes:
 
 
 def tags_of(secret: bytes, user: str, roster: str, created_at: float, start: I32) -> list[int]:
-    """For the period in which a session began, and for the one before. The first chooses its homes."""
-    period, tokens = int(created_at // IDLE_S), start.tobytes()
-    named = (msgspec.msgpack.encode((user, roster, each, tokens)) for each in (period, period - 1))
-    digests = (hmac.digest(secret, each, hashlib.sha256) for each in named)
-    return [int.from_bytes(digest[:8], "little", signed=True) for digest in digests]
+    """For the period in which a session began, and for the one before."""
+    period = int(created_at // IDLE_S)
+    return [_keyed(secret, user, roster, each, start.tobytes()) for each in (period, period - 1)]
+
+
+def key_of(secret: bytes, user: str, roster: str, start: I32) -> int:
+    """It chooses a session's homes, which must not change with the period. No firm is told it."""
+    return _keyed(secret, user, roster, start.tobytes())
+
+
+def _keyed(secret: bytes, *named: object) -> int:
+    digest = hmac.digest(secret, msgspec.msgpack.encode(named), hashlib.sha256)
+    return int.from_bytes(digest[:8], "little", signed=True)

@@ -8,6 +8,7 @@ from msgspec import Meta
 from enbanc.domain.evaluation import Stance
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
+from enbanc.forest.work import Int64
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Summons, Testimony
@@ -112,6 +113,17 @@ class Load(msgspec.Struct, frozen=True, array_like=True):
     """How many sessions have their home there."""
     token_s: _Seconds = 0.0
     leaving: bool = False
+    held: _Count = 0
+    """The tokens of those sessions."""
+    ready: _Count = 0
+    """How many tokens it holds ready to score, if it parks the rest."""
+    reading_s: _Seconds = 0.0
+    """The reading of long texts that it has yet to do."""
+    pair_s: _Seconds = 0.0
+    """How much longer a token takes for each token before it."""
+    diverted: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    """The share of its work that has lately gone to long texts, whatever the drafts: reading, going over and
+    bringing back."""
 
 
 class ServerReport(msgspec.Struct, tag=2):
@@ -136,6 +148,8 @@ class ServerReport(msgspec.Struct, tag=2):
     false_alarms: _Count = 0
     """How often it reported a twin as frozen, and how often it then heard from that one within 0.1 s."""
     asks_cover: bool = False
+    unread: dict[Int64, tuple[_Count, _Seconds]] = {}
+    """By handle, for this coordinator's long reads: the tokens that are read, and the time to the end."""
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -193,6 +207,8 @@ class Echo(msgspec.Struct, tag=9):
     sent_at: float
     cover: Cover | None = None
     """If the report asked for it."""
+    clock: Annotated[float, Meta(ge=0, le=1e12)] | None = None
+    """The coordinator's Unix time, by which the firms keep their turns in step."""
 
 
 class Offers(msgspec.Struct, tag=10):

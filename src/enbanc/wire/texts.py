@@ -4,6 +4,8 @@ A text is its packed tokens, so it only grows at its end, and places in it are c
 """
 
 import hashlib
+import zlib
+from typing import Annotated
 
 import msgspec
 
@@ -11,6 +13,13 @@ from enbanc.forest.work import Count, Int64
 
 PART = 8192
 """The most bytes in one."""
+MARKED = 1024
+"""The bytes between two marks of a text."""
+
+
+def marks_of(text: bytes) -> list[int]:
+    """A checksum of each whole stretch, by which a server finds how much of the text it has already."""
+    return [zlib.crc32(text[end - MARKED : end]) for end in range(MARKED, len(text) + 1, MARKED)]
 
 
 def digest_of(text: bytes) -> bytes:
@@ -25,6 +34,8 @@ class Sought(msgspec.Struct, tag=52):
     """By handle."""
     dropped: tuple[Int64, ...] = ()
     """Texts that the lane will not finish. The server keeps any other until it opens or is erased."""
+    kin: dict[Int64, tuple[Annotated[list[Int64], msgspec.Meta(max_length=2)], list[int]]] = {}
+    """By handle, a long text's tags and marks. Its start may then come from a session with such a tag."""
 
 
 class Found(msgspec.Struct, tag=53):

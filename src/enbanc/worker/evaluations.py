@@ -15,6 +15,7 @@ from enbanc.models.base import Model
 from enbanc.wire.evaluation import Evaluate, Evaluated, Refusal
 from enbanc.worker import containment
 from enbanc.worker.disclosure import reserve
+from enbanc.worker.effort import reading
 from enbanc.worker.pacer import Pacer
 
 _SLICE_TOKENS = 32
@@ -74,8 +75,8 @@ class Evaluations:
             return False
         job, self._passes = self._jobs[0], 0
         wanted, left = self._is_open(job.feed), len(job.question.tokens) - 1 - len(job.codes)
-        tokens = min(left, _SLICE_TOKENS) if wanted else 0
-        if answer := await self._pacer.run(lambda: job.advance(wanted=wanted), tokens, self._pacer.now()):
+        effort = reading(len(job.codes), len(job.codes) + min(left, _SLICE_TOKENS) * wanted)
+        if answer := await self._pacer.run(lambda: job.advance(wanted=wanted), effort, self._pacer.now()):
             self._jobs.popleft()
             if self._is_open(job.feed):
                 self._answer(job.feed, answer)

@@ -7,18 +7,20 @@ from pathlib import Path
 from typing import NamedTuple, Self
 
 import structlog
+from msgspec.structs import replace
 
 from enbanc.errors import ConfigError
 from enbanc.models.base import Model
 from enbanc.models.firms import load_model
 from enbanc.models.offers import offers_of
 from enbanc.wire.link import MAX_MODELS, Offer
-from enbanc.worker.pool import Pool, Pooled
+from enbanc.worker.pool import Limits, Pool, Pooled
 from enbanc.worker.threads import guarded
 
 _UNUSED_S = 5.0
 """How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
 _RETRY_S = 60.0
+_NO_LIMITS = Limits()
 _log = structlog.get_logger()
 
 
@@ -30,18 +32,20 @@ class _Held(NamedTuple):
 
 
 class Holdings:
-    def __init__(self, models: Mapping[str, Model], coordinators: int) -> None:
+    def __init__(self, models: Mapping[str, Model], coordinators: int, limits: Limits = _NO_LIMITS) -> None:
         """`models` are by folder."""
-        self._coordinators = coordinators
+        self._coordinators, self._limits = coordinators, limits
         self._held = {folder: self._hold(model) for folder, model in models.items()}
         self._needed_at: dict[str, float] = {}
         self._failed_at: dict[str, float] = {}
         self._complaint = ""
 
     @classmethod
-    def load(cls, folders: Sequence[str], coordinators: int) -> tuple[Self, list[str]]:
+    def load(
+        cls, folders: Sequence[str], coordinators: int, limits: Limits = _NO_LIMITS
+    ) -> tuple[Self, list[str]]:
         """Those that load, and why each other does not. Raises ConfigError if none does."""
-        holdings, reasons = cls({}, coordinators), []
+        holdings, reasons = cls({}, coordinators, limits), []
         for folder in folders:
             try:
                 holdings._held[folder] = holdings._open(folder)
@@ -106,12 +110,14 @@ class Holdings:
 
     def _hold(self, model: Model) -> _Held:
         """Fingerprints whose states have another size have caches of their own, as a second model would."""
-        held, pools = (
-            _Held(offers_of(model, self._coordinators), model.by_fingerprint(), {}),
-            dict[int, Pool](),
-        )
+        held, pools = _Held([], model.by_fingerprint(), {}), dict[int, Pool]()
         for name, each in model.by_fingerprint().items():
-            if each.open_tokens is not None:
-                held.pools[name] = pool = pools.setdefault(each.state_bytes, Pool(each, each.open_tokens))
+            if pool := self._limits.pool(each):
+                held.pools[name] = pool = pools.setdefault(each.state_bytes, pool)
                 held.models[name] = Pooled(each, pool)
+        for offer in offers_of(model, self._coordinators):
+            pool = held.pools.get(offer.model)
+            held.offers.append(
+                replace(offer, open_tokens=pool.whole // self._coordinators) if pool else offer
+            )
         return held

@@ -1,12 +1,18 @@
 """How long this server's passes take, measured from the passes themselves."""
 
+import math
+
 import numpy as np
 
 from enbanc.decoding.arrays import F64
 from enbanc.jit import kernel
+from enbanc.worker.effort import Effort
 
 _PASSES = 48
 _FEWEST_PAIRS = 16
+_HISTORY = 256
+"""The passes from which the costs of long texts are learnt."""
+_MEMORY_S, _SLIGHT_S = 3.0, 1e-3
 
 
 @kernel
@@ -25,23 +31,84 @@ def _measure(sizes: F64, seconds: F64) -> tuple[float, float, float, bool]:
     return float(np.median(seconds)), float(np.median(sizes)), token_s, pairs >= _FEWEST_PAIRS
 
 
+@kernel
+def _fit(rows: F64, seconds: F64, costs: F64) -> None:
+    """Move `costs` to where the absolute errors are least, which stalls do not sway, with none below 0."""
+    columns = len(costs)
+    for _ in range(4):
+        gram, moments = np.zeros((columns, columns)), np.zeros(columns)
+        for at, row in enumerate(rows):
+            error_s = seconds[at]
+            for one in range(columns):
+                error_s -= row[one] * costs[one]
+            weight = 1 / max(abs(error_s), seconds[at] / 100, 1e-9)
+            for one in range(columns):
+                moments[one] += weight * row[one] * seconds[at]
+                for other in range(columns):
+                    gram[one, other] += weight * row[one] * row[other]
+        for step in range(200 * columns):
+            one = step % columns
+            rest = moments[one]
+            for other in range(columns):
+                rest -= gram[one, other] * costs[other]
+            costs[one] = max(costs[one] + rest / gram[one, one], 0) if gram[one, one] else costs[one]
+
+
+def warm() -> None:
+    _fit(np.ones((1, 1)), np.ones(1), np.ones(1))
+
+
 class Meter:
-    def __init__(self) -> None:
+    def __init__(self, long: float = np.inf) -> None:
+        """A text of `long` tokens is long."""
+        self._long = long
         self.token_s = 0.0
-        """How much longer one more token makes a pass."""
+        """How much longer one more token of a short text makes a pass."""
+        self.each_s = Effort()
+        """The same for each other part of an effort. They are 0 until a long text has been served."""
         self.is_sure = False
         """Whether that was measured from passes of different sizes. Otherwise it is a guess."""
         self.usual_s = 0.0
-        """The median length of a pass."""
+        """The median length of a pass, less what the length of its texts adds."""
         self._usual_tokens = 0.0
-        self._sizes, self._seconds, self._passes = np.zeros(_PASSES), np.zeros(_PASSES), 0
+        self._rows, self._seconds, self._passes = np.ones((_HISTORY, 5)), np.zeros(_HISTORY), 0
+        self._costs = np.zeros(5)
+        """A pass's fixed time, and then those of an effort."""
+        self._sizes, self._plain_s = np.zeros(_PASSES), np.zeros(_PASSES)
+        self.writing_s = 0.0
+        """The mean length of the latest passes that wrote."""
+        self._diverted_s = self._busy_s = 0.0
 
-    def lasts_s(self, tokens: int) -> float:
-        return max(self.usual_s + (tokens - self._usual_tokens) * self.token_s, 0)
+    @property
+    def sure_token_s(self) -> float:
+        return self.token_s if self.is_sure else 0
 
-    def record(self, tokens: int, lasted_s: float) -> None:
-        self._sizes[self._passes % _PASSES], self._seconds[self._passes % _PASSES] = tokens, lasted_s
-        self._passes += 1
+    @property
+    def diverted(self) -> float:
+        """As in `Load`."""
+        return self._diverted_s / self._busy_s if self._diverted_s > _SLIGHT_S else 0
+
+    def apportion(self, effort: Effort, lasted_s: float, *, writes: bool) -> None:
+        self.writing_s += writes * (lasted_s - self.writing_s) / 8
+        each_s, fading = self.each_s, math.exp(-lasted_s / _MEMORY_S)
+        tokens_s = effort.tokens * self.token_s + effort.pairs * each_s.pairs
+        texts_s = effort.context * each_s.context + effort.restored * each_s.restored
+        self._diverted_s = self._diverted_s * fading + (texts_s + tokens_s * (not writes))
+        self._busy_s = self._busy_s * fading + (texts_s + tokens_s)
+
+    def lasts_s(self, effort: Effort) -> float:
+        plain_s = self.usual_s + (effort.tokens - self._usual_tokens) * self.token_s
+        return max(plain_s, 0) + effort.lasts_s(self.each_s)
+
+    def record(self, effort: Effort, lasted_s: float) -> None:
+        row, recent, self._passes = self._passes % _HISTORY, self._passes % _PASSES, self._passes + 1
         known = slice(self._passes)
-        measured = _measure(self._sizes[known], self._seconds[known])
+        self._rows[row, 1:], self._seconds[row] = effort, lasted_s
+        self._sizes[recent], self._plain_s[recent] = effort.tokens, lasted_s
+        if effort.pairs > effort.tokens * self._long:
+            _fit(self._rows[known], self._seconds[known], self._costs)
+            self.each_s = Effort(0, *self._costs[2:].tolist())
+        if any(self.each_s):
+            self._plain_s[recent] = max(lasted_s - effort.lasts_s(self.each_s), lasted_s / 16)
+        measured = _measure(self._sizes[known], self._plain_s[known])
         self.usual_s, self._usual_tokens, self.token_s, self.is_sure = measured

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
+from enbanc.decoding.arrays import F64, I32, I64, U8, Flags, Records
 from enbanc.forest import varint
 from enbanc.forest.arena import grown
 from enbanc.forest.errors import ProtocolError
@@ -18,7 +18,23 @@ from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpac
 from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
 from enbanc.wire.leases import DRAFTS
+from enbanc.worker.effort import Effort
 from enbanc.worker.twins.books import BLANK, BOOK
+
+COPY, READING, WRITING = range(3)
+"""What a server does with a slot."""
+TAIL = 128
+"""So few unread tokens of a long text are read as a short prompt's are."""
+_CLOCK = np.dtype([("queued_at", np.float64), ("fitted_at", np.float64), ("parked_at", np.float64)])
+"""When a long text began to wait for its reading, last did not lack room, and last gave way; or NaN."""
+
+
+class Ready(NamedTuple):
+    """By slot: the tokens that the model holds ready, and what they are for."""
+
+    tokens: I64
+    kinds: I64
+    total: int
 
 
 class Demands(NamedTuple):
@@ -28,19 +44,28 @@ class Demands(NamedTuple):
     unread: I64
     """The tokens that must be read before those nodes are scored."""
     new: Flags
+    long: Flags
+    """Whether those tokens are a long read."""
     tokens: int
     """Of both kinds, in all."""
+    long_tokens: int
     awaited: int
     """The tokens that twins owe of the sessions that this server is to score."""
     awaited_under_way: int
 
 
+@lean_kernel
+def _is_long_read(slot: np.void, long: int) -> bool:
+    return bool(slot["size"] >= long and slot["size"] - slot["read"] > TAIL)
+
+
 @kernel
 def _demands(
-    nodes: Records, slots: Records, mine: Flags, waits: Flags
-) -> tuple[I64, I64, Flags, int, int, int]:
+    nodes: Records, slots: Records, mine: Flags, waits: Flags, long: int
+) -> tuple[I64, I64, Flags, Flags, int, int, int, int]:
     unscored, unread = np.zeros(len(slots), np.int64), np.zeros(len(slots), np.int64)
-    new, awaited, under_way = np.empty(len(slots), np.bool_), 0, 0
+    new, longs = np.empty(len(slots), np.bool_), np.zeros(len(slots), np.bool_)
+    apart = awaited = under_way = 0
     for node in nodes:
         if node["size"] and node["scored"] != node["level"]:
             slot = node["slot"]
@@ -51,7 +76,18 @@ def _demands(
             unscored[index] = unread[index] = 0
             owed = (slot["size"] - slot["read"]) * mine[index]
             awaited, under_way = awaited + owed, under_way + owed * (not new[index])
-    return unscored, unread, new, unscored.sum() + unread.sum(), awaited, under_way
+        elif _is_long_read(slot, long):
+            longs[index], apart = True, apart + unscored[index] + unread[index]
+    return unscored, unread, new, longs, unscored.sum() + unread.sum(), apart, awaited, under_way
+
+
+@kernel
+def _ready(slots: Records, mine: Flags, parked: Flags, long: int) -> tuple[I64, I64, int]:
+    tokens, kinds = np.zeros(len(slots), np.int64), np.empty(len(slots), np.int64)
+    for index, slot in enumerate(slots):
+        tokens[index] = (slot["read"] + DRAFTS) * (slot["size"] > 0 and not parked[index])
+        kinds[index] = COPY if not mine[index] else READING if _is_long_read(slot, long) else WRITING
+    return tokens, kinds, tokens.sum()
 
 
 @lean_kernel
@@ -79,10 +115,13 @@ def _survey(slots: Records, roles: U8, in_use: Flags) -> tuple[I64, Flags, int, 
 
 @kernel
 def _claim(
-    nodes: Records, slots: Records, mine: Flags, waits: Flags, served: Flags, drafts: bool
-) -> tuple[I64, I64, I64]:
-    wanted, count = np.empty((3, len(nodes)), np.int64), 0
+    nodes: Records, slots: Records, flags: tuple[Flags, Flags, Flags], served: Flags, reads: I64, drafts: bool
+) -> tuple[I64, I64, I64, int, int, int, int]:
+    """Returns the columns of the nodes, and then an `Effort`."""
+    (mine, waits, parked), wanted = flags, np.empty((3, len(nodes)), np.int64)
+    count = context = pairs = restored = 0
     for index, slot in enumerate(slots):
+        held, first = slot["read"] - reads[index], count
         ready = served[index] and not waits[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
         node = slot["root"] if ready and (mine[index] or slot["opened"]) else NONE
         while node != NONE:
@@ -90,9 +129,20 @@ def _claim(
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[0, count] = node
                 wanted[1, count], wanted[2, count] = nodes[node]["digest"], nodes[node]["level"]
-                count += 1
+                count, pairs = count + 1, pairs + nodes[node]["size"] - 1
             node = following(nodes, slot["root"], node) if mine[index] and drafts else NONE
-    return wanted[0, :count], wanted[1, :count], wanted[2, :count]
+        if reads[index] or count > first:
+            context, pairs = context + held, pairs + reads[index] * (2 * held + reads[index] - 1) // 2
+            restored, parked[index] = restored + held * parked[index], False
+    return (
+        wanted[0, :count],
+        wanted[1, :count],
+        wanted[2, :count],
+        count + reads.sum(),
+        context,
+        pairs,
+        restored,
+    )
 
 
 class Mirror:
@@ -105,6 +155,9 @@ class Mirror:
         self.books: Records = np.zeros(0, BOOK)
         self.waits: Flags = np.zeros(0, np.bool_)
         """The slots whose states are to come from a twin. They are neither read nor scored."""
+        self.parked: Flags = np.zeros(0, np.bool_)
+        """The slots whose states must be brought back before they are served."""
+        self.clocks: Records = np.zeros(0, _CLOCK)
         self.behind = 0
         """How many of their tokens are overdue."""
         self.rests = False
@@ -134,10 +187,13 @@ class Mirror:
         self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
         roles = unpack_roles(work.roles, len(self.forest.slots))
         self.sources = unpack_roles(work.sources, len(roles), NO_SOURCE)
-        self.books, self.waits = grown(self.books, len(roles)), grown(self.waits, len(roles))
+        if len(roles) > len(self.books):
+            columns = self.books, self.waits, self.parked, self.clocks
+            self.books, self.waits, self.parked, self.clocks = (grown(each, len(roles)) for each in columns)
         for opening in work.opens:
             self._open(opening)
             self.books[opening.slot], self.waits[opening.slot] = BLANK, False
+            self.clocks[opening.slot] = np.nan
             self.forest.slots["opened"][opening.slot] = opening.new
         numbers = varint.unpack(work.edits)
         if len(numbers) % 4:
@@ -154,15 +210,29 @@ class Mirror:
         changed, self.mine, self.sessions, self.scored, self.homes, self.held = survey
         self.in_use, self.changed = in_use, changed.tolist()
 
-    def demands(self) -> Demands:
-        return Demands(*_demands(self.forest.nodes, self.forest.slots, self.mine, self.waits))
+    def demands(self, long: int) -> Demands:
+        """A text of `long` tokens is long."""
+        return Demands(*_demands(self.forest.nodes, self.forest.slots, self.mine, self.waits, long))
 
-    def claim(self, served: Flags, *, drafts: bool) -> tuple[I64, I64, I64]:
+    def ready(self, long: int) -> Ready:
+        return Ready(*_ready(self.forest.slots, self.mine, self.parked, long))
+
+    def park(self, slot: int) -> tuple[int, I32]:
+        """Returns its handle and the text to keep. Scored drafts are lost, so as many tokens are unread."""
+        row, nodes = self.forest.slots[slot], self.forest.nodes
+        kept, self.parked[slot] = self.forest.trunk(slot)[: row["read"]], True
+        lost = np.count_nonzero((nodes["slot"] == slot) & (nodes["size"] > 0) & (nodes["scored"] > 0))
+        row["read"] = max(row["read"] - lost, 0)
+        return int(row["handle"]), kept
+
+    def claim(self, served: Flags, reads: I64, *, drafts: bool) -> tuple[tuple[I64, I64, I64], Effort]:
         """Every node of those slots that can be scored now and has not been, with its digest and level.
 
-        Parents come first. They count as scored.
+        Parents come first. They count as scored. The effort includes the `reads` that have just been made.
         """
-        return _claim(self.forest.nodes, self.forest.slots, self.mine, self.waits, served, drafts)
+        flags = self.mine, self.waits, self.parked
+        found = _claim(self.forest.nodes, self.forest.slots, flags, served, reads, drafts)
+        return found[:3], Effort(*found[3:])
 
     def next_head(self) -> Head:
         self._head, self.owes = self._head._replace(number=self._head.number + 1), False

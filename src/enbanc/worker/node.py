@@ -57,6 +57,7 @@ from enbanc.wire.window import Window
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
 from enbanc.worker.drain import Drain
+from enbanc.worker.effort import Effort, reading
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.dialler import Dialler
@@ -78,6 +79,7 @@ _LEASE_S = 0.05
 _QUIET_S = 3.0
 """A coordinator that has been silent for this long keeps only the room that no other wants."""
 _LEAST_PASSES = 3
+_PROMPT_ECHO_S = 0.005
 _MOST_SUMMONSES = 256
 _STUCK_S = 0.75
 """A coordinator that works is heard more often than this."""
@@ -152,7 +154,7 @@ class Worker:
         """A busy server sees no short pass. With a long one as its shortest, drafts would look free."""
         least_pass = partial(score_one_token, next(iter(self.holdings.models.values())))
         for _ in range(_LEAST_PASSES):
-            await self._pacer.run(least_pass, 1, self._pacer.now())
+            await self._pacer.run(least_pass, Effort(1), self._pacer.now())
 
     async def _drain(self) -> None:
         """Go on answering for as long as sessions are leaving for the firm's other servers."""
@@ -236,7 +238,7 @@ class Worker:
                 continue
             self.timesheet.begin_pass(began, work.read, work.scored, self.scorer.token_s)
             self.twins.begin_pass(self.scorer.lasts_s(work))
-            for answer in await self._pacer.run(work.run, work.tokens, started):
+            for answer in await self._pacer.run(work.run, work.effort, started):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
                     uplink.answer(frame(lane, answer.payload))
@@ -258,8 +260,8 @@ class Worker:
         read = self.caches.read_precedents(0)
         if chores := self.caches.take_chores():
             run = partial(run_chores, chores)
-            await (self._pacer.run(run, read, started) if read else self._pacer.aside(run))
-            self._report.read += read
+            await (self._pacer.run(run, read, started) if read.tokens else self._pacer.aside(run))
+            self._report.read += int(read.tokens)
         elif not self.summonses:
             self.timesheet.begin("idle", time.monotonic())
             self.asked.clear()
@@ -268,7 +270,8 @@ class Worker:
     async def _testify(self, uplink: "Uplink", summons: Summons) -> None:
         try:
             work = partial(give_testimony, self.holdings.models[summons.model], summons)
-            uplink.send(await self._pacer.run(work, len(varint.unpack(summons.prefix)), self._pacer.now()))
+            effort = reading(0, len(varint.unpack(summons.prefix)))
+            uplink.send(await self._pacer.run(work, effort, self._pacer.now()))
         except Exception as error:  # The error's message may quote the text.
             _log.error("a disputed position could not be scored", error=type(error).__name__)
 
@@ -286,7 +289,7 @@ class Worker:
         while True:
             self.caches.tick(time.monotonic())
             self.scorer.texts.tick(time.monotonic())
-            if self.caches.has_chores:
+            if self.caches.has_chores or self.scorer.batcher.lacks_room:
                 self.asked.set()
             await asyncio.sleep(until_tick(_REPORT_S))
             self._send_reports()
@@ -324,7 +327,8 @@ class Uplink(Channel[ToWorker]):
     def report(self, work: ServerReport, pass_s: float) -> None:
         if (quickest_s := self._round_trip_s + pass_s) < math.inf:
             work = replace(work, quickest_s=quickest_s, round_trip_s=self._round_trip_s)
-        self.send(replace(work, sent_at=time.monotonic()))
+        unread = self._worker.scorer.progress(self._feeds.values())
+        self.send(replace(work, sent_at=time.monotonic(), unread=unread))
 
     def answer(self, frames: bytes) -> None:
         self.write(frames)
@@ -396,7 +400,9 @@ class Uplink(Channel[ToWorker]):
                 worker.asked.set()
             case Echo(sent_at):
                 self.echo = message
-                self._round_trip_s = min(self._round_trip_s, max(time.monotonic() - sent_at, 0))
+                self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
+                if message.clock is not None and trip_s < self._round_trip_s + _PROMPT_ECHO_S:
+                    worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
             case Notice(reason):
                 if worker.notices.get(self.identity.name) != reason:
                     _log.error("not in use", by=self.identity.name, reason=reason)

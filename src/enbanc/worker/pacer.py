@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from enbanc.config import WorkerConfig
+from enbanc.worker.effort import Effort, injected
 from enbanc.worker.threads import guarded
 
 _Result = TypeVar("_Result")
@@ -25,7 +26,8 @@ class Pacer:
         self._random = random.Random(config.stall_seed)
         self._thread = ThreadPoolExecutor(1, "pass")
         self._frozen_s = 0.0
-        self._last_tokens = 0
+        self._last_tokens = 0.0
+        self._each_s = injected(config.position_us, config.context_ns, config.pair_ns, config.restore_us)
         self.shortest_s = math.inf
         """The shortest pass so far that had any tokens."""
         self._latest_s: deque[float] = deque(maxlen=_LATEST)
@@ -39,10 +41,10 @@ class Pacer:
         """Seconds on a clock that stands still during a stall."""
         return time.monotonic() - self._frozen_s
 
-    async def run(self, work: Callable[[], _Result], tokens: int, started: float) -> _Result:
-        """The result of a pass whose `tokens` were fixed at `started`, once the pass has ended."""
-        config = self._config
-        end = started + config.pass_ms / 1e3 + tokens * config.position_us / 1e6
+    async def run(self, work: Callable[[], _Result], effort: Effort, started: float) -> _Result:
+        """The result of a pass whose `effort` was fixed at `started`, once the pass has ended."""
+        config, tokens = self._config, effort.tokens
+        end = started + config.pass_ms / 1e3 + effort.lasts_s(self._each_s)
 
         def paced() -> _Result:
             result = guarded(work)

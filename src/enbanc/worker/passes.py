@@ -9,6 +9,7 @@ from enbanc.models.base import Model
 from enbanc.worker import containment
 from enbanc.worker.cache import Chore, run_chores
 from enbanc.worker.disclosure import Disclosure, Questions
+from enbanc.worker.effort import Effort
 
 
 class Answer(NamedTuple):
@@ -38,6 +39,11 @@ class Pass:
     shares: list[Share] = field(default_factory=list)
     afterwards: list[Chore] = field(default_factory=list)
     read: int = 0
+    context: float = 0
+    pairs: float = 0
+    restored: float = 0
+    writes: bool = True
+    """Otherwise it only reads long texts."""
 
     @property
     def scored(self) -> int:
@@ -47,6 +53,16 @@ class Pass:
     @property
     def tokens(self) -> int:
         return self.read + self.scored
+
+    @property
+    def effort(self) -> Effort:
+        return Effort(self.tokens, self.context, self.pairs, self.restored)
+
+    def add(self, effort: Effort) -> None:
+        """Its tokens are counted apart."""
+        self.context += effort.context
+        self.pairs += effort.pairs
+        self.restored += effort.restored
 
     def run(self) -> list[Answer]:
         run_chores(self.chores)

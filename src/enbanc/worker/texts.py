@@ -6,15 +6,22 @@ coordinator changes. It has no clock: `tick` tells it the time.
 
 from collections.abc import Callable, Iterable, Iterator, Set
 from dataclasses import dataclass
+from itertools import islice
 
+import numpy as np
 from msgspec.structs import replace
 
+from enbanc.decoding.arrays import I32
+from enbanc.forest import varint
 from enbanc.forest.errors import ProtocolError
+from enbanc.forest.prefixes import shared_length
 from enbanc.forest.work import Open
 from enbanc.wire.link import MAX_REQUEST
 from enbanc.wire.reuse import Published, handle_of
-from enbanc.wire.texts import Found, Part, Sought, digest_of
+from enbanc.wire.texts import MARKED, Found, Part, Sought, digest_of, marks_of
 from enbanc.worker.cache.caches import ORPHAN_S
+
+_MOST_KIN = 4
 
 
 @dataclass(slots=True)
@@ -24,9 +31,11 @@ class _Text:
 
 
 class Texts:
-    def __init__(self, in_mirrors: Callable[[int], Iterator[bytes]]) -> None:
-        """`in_mirrors` gives the texts of the open sessions that have a handle."""
-        self._in_mirrors = in_mirrors
+    def __init__(
+        self, in_mirrors: Callable[[int], Iterator[bytes]], tagged: Callable[[int, list[int]], Iterator[I32]]
+    ) -> None:
+        """They give the texts of the open sessions with a handle, and of a feed's model with some tags."""
+        self._in_mirrors, self._tagged = in_mirrors, tagged
         self._texts: dict[int, dict[int | None, _Text]] = {}
         """By handle and feed. What no feed is sending any more is under None, and only that expires."""
         self._now, self._bytes = 0.0, 0
@@ -36,7 +45,8 @@ class Texts:
         self._disown(feed, sought.dropped)
         for handle, size in sought.sizes.items():
             kept = (bytes(text.data) for text in self._texts.get(handle, {}).values())
-            if start := max((*kept, *self._in_mirrors(handle)), key=len, default=b"")[:size]:
+            shared = self._shared(feed, *sought.kin[handle]) if handle in sought.kin else b""
+            if start := max((shared, *kept, *self._in_mirrors(handle)), key=len)[:size]:
                 self.keep(feed, handle, start)
             starts[handle] = len(start), digest_of(start)
         return Found(sought.lane, starts)
@@ -77,6 +87,18 @@ class Texts:
         for handle, texts in list(self._texts.items()):
             if None in texts and now - texts[None].touched_at >= ORPHAN_S:
                 self._take(None, handle, 0)
+
+    def _shared(self, feed: int, tags: list[int], marks: list[int]) -> bytes:
+        """The longest start, with these marks, of the latest few texts that have one of the tags."""
+        best = b""
+        for tokens in islice(self._tagged(feed, tags), _MOST_KIN):
+            text = varint.pack(tokens.astype(np.int64))
+            best = max(
+                best, text[: MARKED * shared_length(np.array(marks_of(text)), np.array(marks))], key=len
+            )
+            if len(best) >= MARKED * (len(marks) - 1):
+                break
+        return best
 
     def _disown(self, feed: int, handles: Iterable[int]) -> None:
         for handle in handles:

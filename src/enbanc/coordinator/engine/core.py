@@ -11,6 +11,7 @@ from enbanc.coordinator.placement.admission import Admission
 from enbanc.coordinator.placement.carrier import Carrier
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.lag import Lag
+from enbanc.coordinator.placement.progress import Unread
 from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.base import Setting
@@ -28,6 +29,7 @@ from enbanc.coordinator.verify.verdicts import Verdicts
 from enbanc.decoding.arrays import I64, Flags, token_array
 from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
+from enbanc.domain.events import Reading
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.forest.work import Tagged
@@ -129,16 +131,25 @@ class Engine:
 
     def stalled(self, seconds: float) -> dict[str, list[int]]:
         """The sessions that had stood so long at the last step, and the firms that each awaits."""
-        slots, cells = self._editor.forest.slots, self._editor.cells
+        slots, cells, reading = self._editor.forest.slots, self._editor.cells, self.reading()
         return {
             name: np.flatnonzero(cells[slots[entry.slot]["root"]]["state"] < LISTED).tolist()
             for name, entry in self.states[State.RUNNING].items()
             if self._now - entry.moved_at >= (seconds if len(entry.tokens) > entry.prompt else _FIRST_TOKEN_S)
+            and name not in reading
         }
 
     def owed(self, slots: I64) -> Flags:
         """For each of those slots and each firm, whether the next token awaits its answer."""
         return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
+    def reading(self) -> dict[str, Reading]:
+        """The sessions whose long prompts some firm says that it has yet to read."""
+        texts, slots, found = self._dispatch.progress.texts(), self._editor.forest.slots, {}
+        for name, entry in self.states[State.RUNNING].items() if texts else ():
+            if len(entry.tokens) == entry.prompt and (told := texts.get(int(slots[entry.slot]["handle"]))):
+                found[name] = Reading(min(told[0], entry.prompt), entry.prompt, math.ceil(told[1]))
+                entry.moved_at = self._now
+        return found
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Draft with this model from now on. Open sessions carry on."""
@@ -167,10 +178,10 @@ class Engine:
             self.fairness.enter(user)
             self._policy.wanted = True
 
-    def tag(self, session: str, tagged: Tagged) -> None:
-        """Give a session its prefix-cache tags. If they come before its first step, they choose its homes."""
+    def tag(self, session: str, tagged: Tagged, key: int | None = None) -> None:
+        """Give a session its prefix-cache tags. Before its first step, the key or first tag chooses homes."""
         if entry := self.states.entries.get(session):
-            entry.tagged = tagged
+            entry.tagged, entry.key = tagged, tagged.tags[0] if key is None else key
             if entry.slot is not None:
                 self._dispatch.tag(entry.slot, tagged)
 
@@ -219,9 +230,9 @@ class Engine:
         if source := self._dispatch.source(link):
             source.quickest_s = quickest_s
 
-    def overhear(self, link: int, load: Load) -> None:
-        """Note the load that a server reports."""
-        self._dispatch.overhear(link, load)
+    def overhear(self, link: int, load: Load, unread: Unread | None = None) -> None:
+        """Note what a server reports."""
+        self._dispatch.overhear(link, load, unread or {})
 
     def note_twins(self, link: int, linked: Iterable[int]) -> None:
         """The twins that a server exchanges state with, and watches."""
@@ -369,7 +380,7 @@ class Engine:
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
             own = handle_of(entry.session) if entry.has_waited else None
-            self._dispatch.admit(slot, entry.tagged.tags[0] if entry.tagged else own, room)
+            self._dispatch.admit(slot, entry.key if entry.tagged else own, room)
             if entry.tagged:
                 self._dispatch.tag(slot, entry.tagged)
             if entry.servers:  # It goes to its caches. If they are lost, it is read ahead of new prompts.

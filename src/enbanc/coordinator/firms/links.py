@@ -212,10 +212,10 @@ class Downlink(Channel[FromWorker]):
         match message:
             case ServerReport() if self.hello:
                 self._report = message
-                self.send(Echo(message.sent_at, self._cover() if message.asks_cover else None))
+                self.send(Echo(message.sent_at, self._cover() if message.asks_cover else None, time.time()))
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
-                    panel.engine.overhear(seat, message.load)
+                    panel.engine.overhear(seat, message.load, message.unread)
                     if Capability.LEAVE in self.capabilities and panel.engine.may_leave(seat):
                         self.send(MayLeave(lane))
                 self._sample()

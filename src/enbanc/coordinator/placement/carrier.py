@@ -4,18 +4,20 @@ A text that fits in the link's window goes with its session's opening. Otherwise
 once its text has gone ahead: in parts, less whatever the server already has, or else whole and in its turn.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
 from msgspec.structs import replace
 
-from enbanc.forest.work import HOME, Open
-from enbanc.wire.texts import PART, Found, Part, Sought, digest_of
+from enbanc.forest.work import HOME, Open, Tagged
+from enbanc.wire.texts import PART, Found, Part, Sought, digest_of, marks_of
 from enbanc.wire.window import Window
 
-_MOST_SOUGHT = 4096
+_MOST_SOUGHT = 128
 """In one message."""
+_WORTH_ASKING = 10_000
+"""The bytes from which a server is first asked whether it has a text from the same user's other sessions."""
 
 
 def link_window() -> Window:
@@ -27,6 +29,8 @@ def link_window() -> Window:
 class _Text:
     opening: Open
     """As it was first asked for."""
+    has_kin: bool
+    """Whether the server may have it from an earlier session."""
     at_home: bool = False
     sent: int | None = None
     """None until the server has said what it has."""
@@ -49,18 +53,25 @@ class Carrier:
     def is_busy(self) -> bool:
         return bool(self._texts)
 
-    def sift(self, opens: Sequence[Open], roles: bytes) -> list[Open]:
-        """Of all the openings that the server lacks, those that go now, less the text that has gone ahead."""
+    def sift(self, opens: Sequence[Open], roles: bytes, tags: Mapping[int, Tagged]) -> list[Open]:
+        """Of all the openings that the server lacks, those that go now, less the text that has gone ahead.
+
+        `tags` are by slot.
+        """
         wanted, window = {opening.terms.handle: opening for opening in opens}, self._window
         if (dropped := tuple(self._texts.keys() - wanted.keys())) and self._tell:
             self._tell(Sought(self._lane, {}, dropped))
         self._texts = {handle: text for handle, text in self._texts.items() if handle in wanted}
-        ready, sought, queued = [], [], bool(self._texts)
+        ready, sought, kin = [], [], {}
+        queued = any(text.sent is not None or not text.has_kin for text in self._texts.values())
         for handle, opening in wanted.items():
-            if handle in self._texts or queued or len(opening.prefix) > window.room:
+            has_kin = bool(self._tell) and len(opening.prefix) > _WORTH_ASKING and opening.slot in tags
+            if handle in self._texts or queued or has_kin or len(opening.prefix) > window.room:
                 if handle not in self._texts:
-                    self._texts[handle] = _Text(opening)
+                    self._texts[handle] = _Text(opening, has_kin)
                     sought.append((handle, len(opening.prefix)))
+                    if has_kin:
+                        kin[handle] = tags[opening.slot].tags, marks_of(opening.prefix)
                 text = self._texts[handle]
                 text.at_home, text.erased = roles[opening.slot] == HOME, False
             else:
@@ -68,7 +79,8 @@ class Carrier:
                 ready.append(opening)
         for start in range(0, len(sought), _MOST_SOUGHT) if self._tell else ():
             assert self._tell
-            self._tell(Sought(self._lane, dict(sought[start : start + _MOST_SOUGHT])))
+            sizes = dict(sought[start : start + _MOST_SOUGHT])
+            self._tell(Sought(self._lane, sizes, kin={handle: kin[handle] for handle in sizes.keys() & kin}))
         for text in self._in_turn():
             if not text.left or (window.room and not self._tell):
                 opening, sent = wanted[text.opening.terms.handle], text.sent or 0

@@ -15,6 +15,7 @@ from enbanc.coordinator.placement.homes import Homes
 from enbanc.coordinator.placement.loads import SERVER, fit_span
 from enbanc.coordinator.placement.mirrors import Contents, Order, Update, Updates
 from enbanc.coordinator.placement.outbox import Outbox, Payloads
+from enbanc.coordinator.placement.progress import Progress, Unread
 from enbanc.coordinator.placement.room import Room, is_limited
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
@@ -60,6 +61,8 @@ class _Link:
     """None until its snapshot has been sent."""
     head: Head = field(default_factory=lambda: Head(0, 0, b"", 0, warm=False))
     """Of its last answer, but with the load that it has last told."""
+    load: tuple[float, ...] = 0, 0, 0, 0
+    """The last columns of `SERVER`."""
     health: Health = Health.PROMPT
     silent_since: float = math.inf
     """A firm's only server is never overdue. This keeps a debt that has lasted as long, until it answers."""
@@ -83,6 +86,7 @@ class Dispatch:
         """When the work that waits for resting servers must go."""
         self.pressing = False
         """Whether work must go now, whatever the policy says: a server is new or gone, or a session moved."""
+        self.progress = Progress()
         self._editor, self._tuning, self._homes = editor, tuning, Homes(editor, tuning)
         self._links: dict[int, _Link] = {}
         self._servers: Records = np.zeros((editor.cells.shape[1], 1), SERVER)
@@ -112,6 +116,7 @@ class Dispatch:
         if (gone := self._links.pop(link, None)) is None:
             return
         self._retire(gone)
+        self.progress.hear(link, gone.server.firm, {})
         self._regroup(gone.server.firm)
         self.pressing |= len(gone.twins) > 1
         self._ask_lesser_twins(gone.server)
@@ -133,12 +138,17 @@ class Dispatch:
             held.budget, self.pressing = budget, True
             self._enter(held)
 
-    def overhear(self, link: int, load: Load) -> None:
+    def overhear(self, link: int, load: Load, unread: Unread) -> None:
         """The answers of a server that works for us are fresher, and do not count those."""
-        if (held := self._links.get(link)) and (load.leaving or not held.works):
+        if not (held := self._links.get(link)):
+            return
+        if load.leaving or not held.works:
             told = held.head if held.works else held.head._replace(elsewhere=load.homes, token_s=load.token_s)
             held.head = told._replace(leaving=load.leaving)
-            self._enter(held)
+        held.load = load.held, load.ready, load.reading_s, load.pair_s
+        held.source.pair_s, held.source.diverted = load.pair_s, load.diverted
+        self.progress.hear(link, held.server.firm, unread)
+        self._enter(held)
 
     def note_twins(self, link: int, linked: Iterable[int]) -> None:
         if held := self._links.get(link):
@@ -251,7 +261,7 @@ class Dispatch:
         self._note_silences(now)
         self._time_all(now)
         if servers.shape[1] > 1:
-            self._homes.rebalance(servers)
+            self._homes.rebalance(servers, self.progress.texts())
         return lost
 
     def send(self, urgencies: bytes, worth: F32, *, awaited: bool) -> list[tuple[int, bytes]]:
@@ -312,7 +322,7 @@ class Dispatch:
         opens, carrier = update.work.opens, held.carrier
         if carrier is None or not (opens or carrier.is_busy):
             return update
-        if (ready := carrier.sift(opens, order.roles)) == opens:
+        if (ready := carrier.sift(opens, order.roles, self._tags)) == opens:
             return update
         if unsent := list({each.slot for each in opens} - {each.slot for each in ready}):
             self._homes.await_texts(unsent, held.server.firm, held.server.server)
@@ -384,7 +394,8 @@ class Dispatch:
     def _due_at(self, held: _Link, since: float) -> float:
         if len(held.twins) == 1:
             return math.inf
-        return since + max(self._tuning.overdue_server_s, _OVERDUE_ANSWERS * held.source.lag.answer_s)
+        least_s = self._tuning.overdue_server_s * (1 + held.source.diverted)  # Long texts are dear to move.
+        return since + max(least_s, _OVERDUE_ANSWERS * held.source.lag.answer_s)
 
     def _recovery_s(self, held: _Link) -> float:
         """How much longer a server gets while its firm reads a lost one's sessions, ours or others'.
@@ -401,10 +412,12 @@ class Dispatch:
     def _enter(self, held: _Link) -> None:
         server, head = held.server, held.head
         row = True, head.warm, held.health, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
-        self._servers[server.firm, server.server] = *row, head.token_s, server.caps, held.budget, held.linked
+        more = head.token_s, server.caps, held.budget, held.linked, True
+        self._servers[server.firm, server.server] = *row, *more, *held.load
 
     def _retire(self, held: _Link) -> None:
         self._servers[held.server.firm, held.server.server] = 0
+        self._servers["known"][held.server.firm, held.server.server] = True
         self.sources[:] = [source for source in self.sources if source is not held.source]
 
     def _regroup(self, firm: int) -> None:

@@ -12,9 +12,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.coordinator.placement import pairs
 from enbanc.coordinator.placement.health import Health
 from enbanc.coordinator.placement.loads import Loads, costs, is_overdue, other_than
 from enbanc.coordinator.placement.losses import replace_absent, take_back
+from enbanc.coordinator.placement.pairs import next_in_line
+from enbanc.coordinator.placement.progress import Unread
 from enbanc.coordinator.placement.room import Room, is_limited, spare_room, trim_copies
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
@@ -43,6 +46,10 @@ _LASTING = 10
 """They leave our span only once that has lasted for so many calls, since we hear late of the load there."""
 _STARVED_S = 5.0
 """A session that has waited this long at a server that answers is tried at one where none waits."""
+_READING_S = 60.0
+"""It is left for this much longer if its long text is said to be in a queue."""
+_SWAP_EVERY_S, _SETTLED_S = 1.0, 3.0
+"""The least time between two moves of long texts, since loads are reported late, and between two of one."""
 
 _PLACE = np.dtype(
     [
@@ -62,7 +69,6 @@ _PLACE = np.dtype(
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
     ]
 )
-_SESSION = np.dtype([("salt", np.int64)])
 
 
 class Roles(NamedTuple):
@@ -103,11 +109,13 @@ def _review(
                 if copy == NONE or (is_overdue(home) and is_overdue(row[copy])):
                     salt = place["home"] if place["checked"] else session["salt"]
                     other = other_than(row, place["home"], salt)
+                    if session["long"] and not is_overdue(home):
+                        other = next_in_line(row, session, place["home"])
                     if other != NONE and (is_overdue(home) or not row[other]["leaving"]):
                         place["copy"] = other
             elif place["proven"] > place["since"]:
                 place["copy"] = NONE
-            _cast(place, row, few, roles[firm, :, slot], sources[firm, :, slot])
+            _cast(place, row, few, session["long"], roles[firm, :, slot], sources[firm, :, slot])
     return roles, sources
 
 
@@ -119,20 +127,21 @@ def _are_linked(row: Records, place: np.void) -> bool:
 
 
 @lean_kernel
-def _cast(place: np.void, row: Records, few: bool, roles: U8, sources: U8) -> None:
+def _cast(place: np.void, row: Records, few: bool, long: bool, roles: U8, sources: U8) -> None:
     """Give one session's home and copy their roles. At most one takes states from the other.
 
     A copy that watches its home stands in only if that has stalled, or has yet to get the text. Any other
     cannot tell a stall from a long pass, so it stands in whenever the home is late or has text to read.
+    A `long` text is too dear to score twice, and may be parked, so its copy waits until the home is overdue.
     """
     home, copy, linked = place["home"], place["copy"], _are_linked(row, place)
     roles[home] = HOME
     if copy == NONE:
         return
-    if linked:
-        reliable = row[home]["health"] <= Health.LATE and (
-            place["proven"] > place["since"] or not place["since"]
-        )
+    few = few and not long
+    if linked or long:
+        has_text = place["proven"] > place["since"] or not place["since"]
+        reliable = has_text and row[home]["health"] <= (Health.STALLED if long else Health.LATE)
     else:
         has_read = row[home]["warm"] and row[home]["serial"] >= place["since"]
         reliable = has_read and row[home]["health"] == Health.PROMPT
@@ -169,11 +178,16 @@ def _debts(trees: Trees, places: Records, servers: Records) -> tuple[F64, I64]:
 
 
 @kernel
-def _starved(trees: Trees, places: Records, asked_before: float) -> I64:
+def _starved(trees: Trees, places: Records, sessions: Records, asked_before: float) -> I64:
     """At each firm, the longest session whose root has been owed since then, or NONE."""
     longest = np.full(places.shape[1], NONE)
     for slot in range(len(places)):
         root, size = trees.slots[slot]["root"], trees.slots[slot]["size"]
+        if (
+            sessions[slot]["unread_at"] > asked_before
+            and sessions[slot]["moved_at"] > asked_before - _READING_S
+        ):
+            continue
         for firm in range(len(longest) if size and trees.marks[root]["asked_at"] < asked_before else 0):
             owed = trees.cells[root, firm]["state"] < LISTED and places[slot, firm]["home"] != NONE
             if owed and (longest[firm] == NONE or size > trees.slots[longest[firm]]["size"]):
@@ -198,9 +212,10 @@ class Homes:
     def __init__(self, editor: Editor, tuning: Tuning) -> None:
         self._editor, self._tuning = editor, tuning
         self._places: Records = np.zeros((0, editor.cells.shape[1]), _PLACE)
-        self._sessions: Records = np.zeros(0, _SESSION)
+        self._sessions: Records = np.zeros(0, pairs.SESSION)
         self._admitted, self._turn, self._turn_ends = itertools.count(1), 0, 0
         self._lopsided_for = np.zeros(editor.cells.shape[1], np.int64)
+        self._swapped_at = -np.inf
         self.span = Span()
         """The positions to which new sessions keep."""
 
@@ -222,8 +237,16 @@ class Homes:
         self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, NONE, NONE, False, False, False
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
         roams = tag is not None and sessions <= _ROAMING_SESSIONS
-        self._places["home"][slot] = room.choose(size, position, loyalty, roams=roams)
-        self._sessions["salt"][slot] = key % 2**62 >> 32
+        self._sessions[slot] = (
+            key % 2**62 >> 32,
+            position,
+            size >= self._tuning.long_text,
+            0,
+            -np.inf,
+            self._now,
+        )
+        wanted = self._preferred(slot, size, room.servers) if self._sessions[slot]["long"] else ()
+        self._places["home"][slot] = room.choose(size, position, loyalty, wanted, roams=roams)
         if admitted >= CHECK_EVERY and admitted % (CHECK_EVERY // _CHECK_TURNS) == 0:
             if admitted >= self._turn_ends:  # A turn outlasts most of the sessions that it begins with.
                 self._turn, self._turn_ends = self._turn + 1, admitted + 2 * sessions
@@ -262,7 +285,7 @@ class Homes:
             reading_s = sizes[sizes > 0].mean() * sessions * servers["token_s"] * present
             means_s = reading_s.sum(axis=1) / np.maximum(present.sum(axis=1), 1)
             prices = (means_s + 1e-9) / self._tuning.copy_reading_s
-        few = int(np.count_nonzero(sizes)) < FEWEST_SESSIONS
+        few = int(np.count_nonzero(sizes) + sizes.sum() // (8 * self._tuning.long_text)) < FEWEST_SESSIONS
         copies = self._places["copy"].copy() if is_limited(servers) else None
         roles = Roles(*_review(slots, self._sessions, self._places, servers, prices, few))
         if copies is not None:
@@ -274,7 +297,10 @@ class Homes:
         for slot in slots:
             place = self._places[slot, firm]
             if place["home"] == server:
+                relied_on = place["proven"] > place["since"] or not place["since"]
                 place["excused_home"], place["since"] = server, self._editor.serial + 1
+                if relied_on and self._sessions[slot]["long"]:  # or its copy would begin to read it
+                    place["proven"] = place["since"] + 1
             else:
                 place["excused_copy"] = server
 
@@ -286,8 +312,9 @@ class Homes:
         """
         return _debts(self._editor.trees(), self._places, servers)
 
-    def rebalance(self, servers: Records) -> None:
+    def rebalance(self, servers: Records, unread: Unread) -> None:
         """Move sessions off servers that are leaving or neglect them, and one at each lopsided firm."""
+        self._swap(servers, unread)
         self._rescue_starved(servers)
         if is_limited(servers) and (servers["health"] >= Health.OVERDUE).any():
             self.review(servers)  # It drops the copies that do not fit.
@@ -302,11 +329,13 @@ class Homes:
         loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
         self._lopsided_for = (self._lopsided_for + 1) * (most > _LOPSIDED * least + _SPARE_SESSIONS)
-        room = None
+        room, longs = None, np.count_nonzero(self._sessions["long"] & (sizes > 0))
+        self._lopsided_for *= 2 * longs <= np.count_nonzero(sizes)  # or a count says nothing of the load
         for firm in np.flatnonzero(self._lopsided_for).tolist():
             full, empty = np.nanargmax(loads[firm]), int(np.nanargmin(loads[firm]))
             places = self._places[:, firm]  # One that was omitted might go back to where that happened.
             here = np.flatnonzero((sizes > 0) & (places["home"] == full) & (places["omissions"] == 0))
+            here = here[~self._sessions["long"][here]]
             if len(here) and (servers[firm, empty]["caps"] >= servers[firm, full]["caps"]).all():
                 slot, room = here[sizes[here].argmin()], room or self.room(servers)
                 allowed = room.ours[firm, empty] or self._lopsided_for[firm] > _LASTING
@@ -347,6 +376,33 @@ class Homes:
         self._move(slot, firm, int(present[np.searchsorted(present, place["home"], "right") % len(present)]))
         return bool(place["omissions"] < len(present))
 
+    @property
+    def _now(self) -> float:
+        return float(self._editor.trees().cursor[0]["now"])
+
+    def _preferred(self, slot: int, size: int, servers: Records) -> list[I64]:
+        """The homes of a session that is reading the same text, and then its pair."""
+        sessions, live = self._sessions, self._editor.forest.slots["size"] > 0
+        kin = live & (sessions["unread"] > 0) & (sessions["position"] == sessions[slot]["position"])
+        return [*self._places["home"][kin], *pairs.preferred(servers, sessions, slot, size, self._tuning)]
+
+    def _swap(self, servers: Records, unread: Unread) -> None:
+        """Let one long text change places with its copy, away from a server that reads or holds much."""
+        sessions, slots = self._sessions, self._editor.forest.slots[: len(self._sessions)]
+        longs = np.flatnonzero(sessions["long"] & (slots["size"] > 0))
+        for slot, handle, size in zip(longs, slots["handle"][longs], slots["size"][longs], strict=True):
+            sessions["unread"][slot] = size - unread[handle][0] if handle in unread else 0
+        sessions["unread_at"][sessions["unread"] > 0] = self._now
+        if not len(longs) or (now := self._now) < self._swapped_at + _SWAP_EVERY_S:
+            return
+        self._swapped_at, longs = now, longs[sessions["moved_at"][longs] < now - _SETTLED_S]
+        for slot in longs[np.argsort(slots["size"][longs])].tolist():
+            size, places = slots["size"][slot], self._places[slot]
+            if (firms := pairs.swaps(servers, places, size, sessions["unread"][slot], self._tuning)).any():
+                for firm in np.flatnonzero(firms).tolist():
+                    self._move(slot, firm, int(places[firm]["copy"]))
+                return
+
     def _rescue_starved(self, servers: Records) -> None:
         """An honest backlog cannot be told from a false one, so both are met in the same harmless way.
 
@@ -355,7 +411,7 @@ class Homes:
         """
         trees = self._editor.trees()
         now = trees.cursor[0]["now"]
-        if ((starved := _starved(trees, self._places, now - _STARVED_S)) == NONE).all():
+        if ((starved := _starved(trees, self._places, self._sessions, now - _STARVED_S)) == NONE).all():
             return
         fit = servers["warm"] & (servers["health"] == Health.PROMPT)
         prompt = fit & (self.debts(servers)[0] > now - self._tuning.overdue_server_s)
@@ -395,4 +451,4 @@ class Homes:
         place = self._places[slot, firm]
         if to != place["home"]:
             place["copy"], place["home"], place["since"] = place["home"], to, self._editor.serial
-            place["former"] = NONE
+            place["former"], self._sessions["moved_at"][slot] = NONE, self._now

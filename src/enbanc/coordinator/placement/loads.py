@@ -24,6 +24,11 @@ SERVER = np.dtype(
         ("caps", np.int64, 2),  # as `Server.caps`
         ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
         ("linked", np.int64),  # a bit for each twin that it exchanges state with, and watches
+        ("known", np.bool_),  # it is or has been present
+        ("held", np.float64),  # these are as in `Load`
+        ("ready", np.float64),
+        ("reading_s", np.float64),
+        ("pair_s", np.float64),
     ]
 )
 """A table has a row for each firm, and a column for each server's number."""

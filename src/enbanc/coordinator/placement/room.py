@@ -7,7 +7,7 @@ coordinator keeps to two rules in all that it sends, within the lease that each 
 - Copies have only what room the homes leave, so a copy never keeps a session waiting.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Self
 
 import numpy as np
@@ -71,7 +71,7 @@ class Room:
     """What the homes take at each server, at one moment. A size is a prompt plus the output so far."""
 
     def __init__(self, slots: Records, places: Records, servers: Records, loads: Loads) -> None:
-        self.is_limited, self.ours = is_limited(servers), loads.ours
+        self.servers, self.is_limited, self.ours = servers, is_limited(servers), loads.ours
         self._slots, self._places, self._loads = slots, places, loads
         self._used = _used(_takes(slots), places, servers) if self.is_limited else np.zeros(servers.shape)
         self._willing = costs(servers) < np.inf
@@ -106,9 +106,13 @@ class Room:
         full = self._willing.any(axis=1) & ~self.takers(size).any(axis=1)
         return int(np.where(full, self._offered.sum(axis=1), np.inf).argmin()) if full.any() else None
 
-    def choose(self, size: int, position: float, loyalty: float, *, roams: bool) -> I64:
-        """As `Loads.choose`, among the takers. The room is then taken."""
-        homes = self._loads.choose(position, loyalty, self.takers(size), roams=roams)
+    def choose(
+        self, size: int, position: float, loyalty: float, wanted: Sequence[I64], *, roams: bool
+    ) -> I64:
+        """The first of the `wanted` homes that is a taker, or else as `Loads.choose`. The room is taken."""
+        homes = self._loads.choose(position, loyalty, takers := self.takers(size), roams=roams)
+        for each in reversed(wanted):
+            homes = np.where((each != NONE) & takers[np.arange(len(each)), each], each, homes)
         if self.is_limited:
             self._used[_at(homes)] += size + DRAFTS
         return homes

@@ -15,6 +15,9 @@ class Source:
     part: float = 1.0
     """The share of the sessions that it scores."""
     lag: Lag = field(default_factory=Lag)
+    pair_s: float = 0.0
+    diverted: float = 0.0
+    """These two are as in `Load`."""
 
     # The policy sets the rest.
     token_s: float = 0.0

@@ -99,6 +99,8 @@ class Entry:
     audit: bool
     user: int
     tagged: Tagged | None = None
+    key: int = 0
+    """With tags, what chooses its homes."""
     arrival: Arrival = field(init=False)
     """What it was last queued with. So its prefix is the text that its turn began with."""
     state: State = State.CLOSED
@@ -110,7 +112,7 @@ class Entry:
     servers: bytes = b""
     """Until it is first seated: those that gave its last token under another owner, one of each firm."""
     moved_at: float = 0.0
-    """When it was last seated, or had a token decided."""
+    """When it was last seated, was being read, or had a token decided."""
     redraws: int = 0
     """How often its first token has been drawn again, under rule 3."""
     needs_proofs: bool = False

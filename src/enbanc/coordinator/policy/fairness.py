@@ -160,12 +160,16 @@ class Fairness:
         return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * self._burst)
 
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
-        """Charge for reading the session's text. `k` is a deposit, so few long lists start at once."""
+        """Charge for reading the session's text. `k` is a deposit, so few long lists start at once.
+
+        One long text at a time is no more than her due, since its reading takes turns with others' writing.
+        """
         self._seats, self.standing = (grown(each, slot + 1) for each in (self._seats, self.standing))
         effort = _effort(arrival.terms)
         self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), effort, 0, 0
         self.standing[slot] = self._standing(user)
-        self._spend(user, len(arrival.prefix) + arrival.terms.k + _OPENING)
+        most = self._tuning.long_text if self._has_one_session(user) else math.inf
+        self._spend(user, min(len(arrival.prefix), most) + arrival.terms.k + _OPENING)
 
     def refund(self, user: int, tokens: int) -> None:
         """The firms had that much of one of her prompts in their caches. Her share of it is hers already."""

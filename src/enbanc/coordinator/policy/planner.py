@@ -10,7 +10,7 @@ from enbanc.coordinator.policy.base import Plan, Policy, Setting
 from enbanc.coordinator.policy.clock import Clock
 from enbanc.coordinator.policy.lengths import Lengths
 from enbanc.coordinator.policy.need import Progress, bars_at, needs, urgencies, worth_of
-from enbanc.coordinator.policy.price import Market, load_of, roots_s
+from enbanc.coordinator.policy.price import Market, load_of, long_texts, roots_s
 from enbanc.coordinator.policy.slowness import Slowness
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F32, F64, I64
@@ -22,6 +22,8 @@ MAX_AHEAD = 256
 MAX_NODES = 1024
 """In one session's tree."""
 LEAST_BAR = 0.004
+_DEAREST = 0.4
+"""The length of a text raises no bar above this, since its every round is dear too."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 _LEAST_ENTRIES = 8
@@ -34,6 +36,8 @@ ORDINARY_K = 32
 """A node that asks for longer lists than this costs more, in proportion."""
 _MOST_READING = 10
 """Of prompt tokens for each one written. A few odd sessions must not decide what is usual."""
+_MADE_UP_S, _LEAST_VOICE = 1.5, 1e-3
+"""Of a long text's reading, only this much is made up afterwards. Beyond it the session counts in no mean."""
 
 _SESSION = np.dtype(
     [
@@ -127,9 +131,11 @@ class Planner(Policy):
         self._clock.start(serial, now, nodes)
 
     def _progress(self, live: I64, now: float) -> Progress:
-        sessions = self._sessions[live]
+        sessions, voices = self._sessions[live], self.setting.fairness.standing["voice"][live]
+        long = self.setting.trees.plans["prompt"][live] >= self.setting.tuning.long_text
+        if (unread := long & (sessions["written"] == 0) & (sessions["started"] < now - _MADE_UP_S)).any():
+            self._sessions["started"][live[unread]], voices[unread] = now - _MADE_UP_S, _LEAST_VOICE
         ages, waits = np.maximum(now - sessions["started"], 0), now - sessions["moved_at"]
-        voices = self.setting.fairness.standing["voice"][live]
         return Progress(ages, waits, sessions["written"], sessions["front"], voices)
 
     def _needs(self, live: I64, progress: Progress) -> F64:
@@ -143,12 +149,22 @@ class Planner(Policy):
     def _set_bars(self, live: I64, need: F64) -> None:
         setting, shapes, slots = self.setting, self.setting.drafts.shapes, self.setting.trees.slots[live]
         known = [source.quickest_s for source in setting.sources if source.quickest_s is not None]
-        latencies = self._clock.latency_s, (fixed_s := statistics.median(known or [0.0]))
+        latency_s, fixed_s = self._clock.latency_s, statistics.median(known or [0.0])
+        diverted, costs = long_texts(setting.sources, slots["size"])
+        latency_s -= max(latency_s - fixed_s, 0) * (1 - (1 - diverted) ** setting.tuning.diverted_price)
+        latencies = latency_s, fixed_s
         bare_s = roots_s(len(live), setting.sources, self._clock.node_s(fixed_s))
-        self._price, self.load = self._market.price(len(live), *latencies, bare_s), load_of(*latencies)
+        self._price, self.load = (
+            self._market.price(len(live), *latencies, bare_s),
+            load_of(self._clock.latency_s, fixed_s),
+        )
         price = max(self._price, self._slowness.prices.max() ** setting.tuning.lead)
         bars = bars_at(price, need, setting.tuning)
-        shapes["bar"][live] = np.clip(bars * np.maximum(slots["k"] / ORDINARY_K, 1), LEAST_BAR, 1)
+        shapes["bar"][live] = np.clip(
+            np.minimum(bars * costs, np.maximum(bars, _DEAREST)) * np.maximum(slots["k"] / ORDINARY_K, 1),
+            LEAST_BAR,
+            1,
+        )
         entries = np.maximum(slots["k"], _LEAST_ENTRIES)
         quotas = np.minimum(window(len(setting.shares)) // (len(live) * entries), MAX_NODES)
         dear = np.minimum(slots["frequency"], slots["frequency"] + slots["presence"]) < 0

@@ -14,8 +14,10 @@ import math
 import statistics
 from collections.abc import Collection
 
+import numpy as np
+
 from enbanc.coordinator.placement.source import Source
-from enbanc.decoding.arrays import F64
+from enbanc.decoding.arrays import F64, I64
 from enbanc.tuning import Tuning
 
 _YIELD_S, _SPEED_S = 2.0, 8.0
@@ -36,6 +38,17 @@ def roots_s(sessions: int, sources: Collection[Source], guessed_token_s: float) 
     """What one node of each session adds to a round. The guess serves until a server has timed a token."""
     timed = [s.token_s * (s.part * sessions + s.elsewhere) for s in sources if s.token_s and s.part]
     return _OVERLAP * statistics.median(timed) if timed else sessions * guessed_token_s
+
+
+def long_texts(sources: Collection[Source], sizes: I64) -> tuple[float, F64]:
+    """The share of the servers' time that goes to long reads, and each session's cost for a node against
+    the mean. Both are the servers' own measurements.
+    """
+    if not (timed := [s for s in sources if s.token_s and s.part and (s.pair_s or s.diverted)]):
+        return 0, np.ones(len(sizes))
+    diverted = sum(s.diverted * s.part for s in timed) / sum(s.part for s in sources)
+    costs = 1 + sizes * statistics.median(s.pair_s / s.token_s for s in timed)
+    return diverted, costs / costs.mean()
 
 
 class _Ratio:

@@ -1,5 +1,6 @@
 """Which sessions may share a cached start. No clock, socket or await."""
 
+import array
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -9,7 +10,7 @@ from enbanc.coordinator.prefix_cache.shares import CacheShares
 from enbanc.domain.session import Session
 from enbanc.forest.prefixes import Prefixes
 from enbanc.forest.work import Tagged
-from enbanc.tagging.tags import LONG_RUN, tags_of
+from enbanc.tagging.tags import LONG_RUN, key_of, tags_of
 from enbanc.wire.reuse import Reused, handle_of
 
 _PREPAID = 128
@@ -26,6 +27,7 @@ class _Followed:
     paid: int = 0
     """The length up to which the text is published, or paid for from its user's share of the caches."""
     tagged: Tagged | None = None
+    key: int = 0
     reused: dict[str, int] = field(default_factory=dict)
     """By firm, the most tokens that one of its servers did not have to read."""
 
@@ -58,20 +60,21 @@ class Sharing:
         session, common = followed.session, self._common.get(followed.panel.id)
         size, told = len(session.prompt) + len(followed.output), followed.tagged
         if not told and common is not None and size >= followed.needs:
-            tokens = np.array(session.prompt + followed.output, np.int32)
+            tokens = np.frombuffer(array.array("i", session.prompt + followed.output), np.int32)
             published = common.longest(tokens)[0]
             followed.needs, followed.paid = published + LONG_RUN, max(followed.paid, published)
             if size >= followed.needs:
                 start = tokens[: followed.needs]
                 tags = tags_of(self.secret, session.user, session.roster, session.created_at, start)
                 followed.tagged = Tagged(handle, tags)
+                followed.key = key_of(self.secret, session.user, session.roster, start)
         if followed.tagged and not followed.tagged.expendable and size > followed.paid:
             if self.shares.pay(session.user, size + _PREPAID - followed.paid, followed.panel.roster.context):
                 followed.paid = size + _PREPAID
             else:
                 followed.tagged = Tagged(handle, followed.tagged.tags, expendable=True)
         if followed.tagged and followed.tagged is not told:
-            followed.panel.engine.tag(session_id, followed.tagged)
+            followed.panel.engine.tag(session_id, followed.tagged, followed.key)
 
     def closed(self, session_id: str) -> None:
         self._followed.pop(handle_of(session_id), None)

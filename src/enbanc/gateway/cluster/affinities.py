@@ -14,7 +14,7 @@ from enbanc.gateway.http.replies import ApiError
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.queue import Ticket, Tier
 from enbanc.tagging.catalogue import Catalogue
-from enbanc.tagging.tags import LONG_RUN, shared_secret, tags_of
+from enbanc.tagging.tags import LONG_RUN, key_of, shared_secret
 from enbanc.tuning import Tuning
 from enbanc.wire.reuse import IDLE_S
 from enbanc.wire.spans import Affinity
@@ -40,7 +40,7 @@ class Affinities:
         own = LONG_RUN * sum(self._sent.get(start, since) > since for start in _starts(new))
         warm, tag = max(common, own), None
         if catalogue and common + LONG_RUN <= len(tokens):
-            tag = tags_of(self._secret, new.user, new.roster, time.time(), tokens[: common + LONG_RUN])[0]
+            tag = key_of(self._secret, new.user, new.roster, tokens[: common + LONG_RUN])
         return Ticket(Tier.BULK if new.bulk else Tier.ORDINARY, warm, len(tokens) - warm, tag)
 
     def note_saved(self, new: NewSession) -> None:

@@ -20,6 +20,10 @@ from enbanc.tuning import Tuning
 
 _MOST_OWN = 0.1
 """A prompt waits for at most this share of the firms' time to be free, so that a long one ever starts."""
+_LONG = int(Tuning().long_text)
+"""A longer prompt counts only as this long. Its reading takes turns with writing, however much is left."""
+_LONG_BACKLOG_S = 15.0
+"""Another starts only while the slowest firm could read the rest of those in this time."""
 _MOST_STARTS = 64
 """In one review. Opening a session holds up its coordinator's others."""
 _QUIET_S = 3.0
@@ -69,6 +73,8 @@ class _Band:
     unread: int = 0
     prompts: int = 0
     """What the firms have yet to read of them, and that with what they have read."""
+    long_unread: int = 0
+    """What those leave out of long prompts."""
     writing: int = 0
     """How many of them have had a token."""
     started: int = 0
@@ -82,8 +88,9 @@ class _Band:
 
     def add(self, session: Open) -> None:
         self.running.append(session)
-        self.unread += session.unread * (not session.count)
-        self.prompts += session.unread
+        self.unread += min(session.unread, _LONG) * (not session.count)
+        self.long_unread += max(session.unread - _LONG, 0) * (not session.count)
+        self.prompts += min(session.unread, _LONG)
         self.writing += session.count > 0
 
 
@@ -204,7 +211,9 @@ class Gate:
             self._idle_at = now
         self._queued_at = min(self._queued_at, now) if self.waiting else math.inf
         stop = self._make_way()
-        self._bulk_debt = 0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread)
+        self._bulk_debt = (
+            0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread + self._bulk.long_unread)
+        )
         start = self._call(self._lawyers)
         return Moves(start + ([] if self._lawyers.waiting else self._call(self._bulk)), stop)
 
@@ -253,7 +262,7 @@ class Gate:
             return []
         running.sort(key=lambda session: -session.count)
         stop, running[int(places) :] = running[int(places) :], []
-        self._bulk.unread -= sum(each.unread for each in stop if not each.count)
+        self._bulk.unread -= sum(min(each.unread, _LONG) for each in stop if not each.count)
         self._owned -= len(stop)
         return stop
 
@@ -275,10 +284,12 @@ class Gate:
         if self._owned >= self._config.max_sessions:
             return False
         if band is self._bulk and not self._is_quiet:
-            debt = max(band.unread, self._bulk_debt)
+            debt = max(band.unread + band.long_unread, self._bulk_debt)
             return sessions < self._bulk_places() and debt < forecast.tokens_in(self._tuning.bulk_share)
         if sessions < LEAST_SESSIONS or not self._config.speed_floor:
             return True
+        if session.unread > _LONG and band.long_unread * forecast.token_s > _LONG_BACKLOG_S:
+            return False
         aim = forecast.aim * (
             self._tuning.bulk_speed if band is self._bulk else 1 if band.waiting else _LENIENCE
         )

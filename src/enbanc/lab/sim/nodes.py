@@ -18,7 +18,7 @@ from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.tuning import Tuning
 from enbanc.wire.twins import Beat
-from enbanc.worker.cache import run_chores
+from enbanc.worker.cache import Caches, run_chores
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
 from enbanc.worker.twins.network import watcher_of
@@ -162,8 +162,9 @@ class Server:
         costs: Costs,
         seed: int,
         tuning: Tuning,
+        caches: Caches,
     ) -> None:
-        self.scorer = Scorer(max_entries=128, audits=False, tuning=tuning)
+        self.scorer = Scorer(max_entries=128, audits=False, caches=caches, tuning=tuning)
         self.up, self.down = paths
         self.coordinators: list[Coordinator] = []
         self.twins: list[Server] = []
@@ -238,11 +239,14 @@ class Server:
 
     def _charge(self, work: Pass) -> float:
         """Add a pass to the totals, and return how long it lasts."""
-        token_s = self._firm.position_us / 1e6
+        firm = self._firm
+        token_s, pairs_s = firm.position_us / 1e6, work.pairs * firm.pair_ns / 1e9
         parts = {
-            "fixed_s": self._firm.pass_ms / 1e3,
-            "scored_s": work.scored * token_s,
-            "read_s": work.read * token_s,
+            "fixed_s": firm.pass_ms / 1e3,
+            "scored_s": work.scored * token_s + pairs_s * work.writes,
+            "read_s": work.read * token_s + pairs_s * (not work.writes),
+            "context_s": work.context * firm.context_ns / 1e9,
+            "restored_s": work.restored * firm.restore_us / 1e6,
         }
         parts["overrun_s"] = max(
             self._costs.passing + work.scored * self._costs.scored - sum(parts.values()), 0

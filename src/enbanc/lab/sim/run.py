@@ -34,6 +34,8 @@ _PARTS = {
     "read": "reading prompts, and copies' text",
     "wasted": "scoring drafts that lose",
     "fixed": "the fixed time of passes",
+    "context": "going over the texts that are held",
+    "restored": "bringing texts back",
     "overrun": "real compute beyond the injected time",
     "stalled": "stalls",
     "idle": "waiting for batches",

@@ -35,6 +35,8 @@ from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import handle_of
 from enbanc.wire.spans import Affinity, Bid, choose, span_of
+from enbanc.worker.cache import Bounds, Caches
+from enbanc.worker.pool import Limits
 
 _POLL_S = _REPORT_S = 0.5
 _STATUS_S = 0.25
@@ -94,7 +96,10 @@ class World:
             paths = Link(time, firm, costs, ingress), Link(time, firm, costs)
             for twin in range(servers[index]):
                 link = len(self.servers)
-                server = Server(time, link, firm, paths, costs, scenario.seed, scenario.tuning)
+                bounds = Bounds(scenario.conditions.cache_tokens)
+                pools = {models[index].fingerprint: Limits(firm.open_tokens, *bounds).pool(models[index])}
+                caches = Caches(bounds, pools.get)
+                server = Server(time, link, firm, paths, costs, scenario.seed, scenario.tuning, caches)
                 server.coordinators = self.coordinators
                 self.servers.append(server)
                 if slowdown := scenario.slowdown:
@@ -152,9 +157,10 @@ class World:
 
     def _report(self) -> None:
         for link, server in enumerate(self.servers):
+            server.scorer.caches.tick(self.time.now)
             load = server.scorer.load
             for coordinator in self.coordinators:
-                coordinator.engine.overhear(link, load)
+                coordinator.engine.overhear(link, load, server.scorer.progress([coordinator.number]))
         self.time.at(self.time.now + _REPORT_S, self._report)
 
     def _held(self) -> dict[str, int]:

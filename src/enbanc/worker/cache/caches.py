@@ -6,7 +6,7 @@ chore that puts those tokens in the model's cache.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -23,6 +23,7 @@ from enbanc.worker.cache.chores import Chore, restore, save
 from enbanc.worker.cache.library import Library
 from enbanc.worker.cache.shelf import Bounds, Entry, Shelf
 from enbanc.worker.cache.tags import Tags
+from enbanc.worker.effort import Effort
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.pool import Pool
 
@@ -64,7 +65,7 @@ class Caches:
         self, bounds: Bounds | None = None, pool: Callable[[str], Pool | None] = lambda _: None
     ) -> None:
         """`pool` gives the budget of the model with a fingerprint."""
-        self._pool = pool
+        self.pool = pool
         self._now = 0.0
         self._chores: list[Chore] = []
         self._shelf = Shelf(bounds or Bounds(), self._chores)
@@ -120,7 +121,7 @@ class Caches:
                 self._enter(place, feed)
             elif key := self._leave(place):
                 self._end(*key, place.cached.copy())
-        if self._orphans and (pool := self._pool(mirror.model.fingerprint)):
+        if self._orphans and (pool := self.pool(mirror.model.fingerprint)):
             self._evict_orphans(pool)
         for slot in changed:
             if in_use[slot]:
@@ -153,13 +154,13 @@ class Caches:
             self._shelf.lend(entry, length := shelved, handle, self._now)
         else:
             self._chores.append(partial(_copy, model, source, handle, wanted[:length].copy()))
-        row["read"] = length
+        row["read"], mirror.parked[slot] = length, True
         session.borrowed += length - read
         self._reused[session.feed][handle] = session.borrowed
         return length - read
 
-    def read_precedents(self, pass_tokens: int) -> int:
-        """Add some of the published texts to a pass of that many tokens, and return how many."""
+    def read_precedents(self, pass_tokens: int) -> Effort:
+        """Add some of the published texts to a pass of that many tokens."""
         return self._library.read(-(-pass_tokens // _LIBRARY_SHARE) or None, self._now)
 
     def tick(self, now: float) -> None:
@@ -169,6 +170,7 @@ class Caches:
             self._end(*key, self._orphans.pop(key)[1])
         self._tags.expire(now, {handle for _, handle in (*self._open, *self._orphans)})
         self._shelf.expire(now)
+        self._shelf.set_aside(self._parked())
         self._library.expire(now)
 
     def forget_sessions(self) -> None:
@@ -180,6 +182,14 @@ class Caches:
         self._chores += [partial(model.forget, handle) for model, handle in self._orphans]
         self._orphans.clear()
         self._shelf.keep_only(())
+
+    def texts_like(self, model: Model, tags: Iterable[int]) -> Iterator[I32]:
+        """Of the open sessions and the latest ended ones that have one of these tags."""
+        for handle in self._tags.having(tags):
+            yield from (
+                place.mirror.forest.trunk(place.slot) for place in self._open.get((model, handle), ())
+            )
+        yield from self._shelf.latest(model, tags)
 
     def add_chores(self, chores: list[Chore]) -> None:
         self._chores += chores
@@ -203,27 +213,33 @@ class Caches:
             own.append(orphan[1])
         place.row["read"] = shared_length(trunk[:-1], max(own, key=len, default=trunk[:0]))
         places[place] = _Session(feed, len(trunk))
+        mirror.parked[slot] = bool((pool := self.pool(mirror.model.fingerprint)) and pool.parking)
 
     def _open_tokens(self, pool: Pool) -> int:
-        mirrors = (mirror for mirror in self._in_use if self._pool(mirror.model.fingerprint) is pool)
+        mirrors = (mirror for mirror in self._in_use if self.pool(mirror.model.fingerprint) is pool)
         return sum(
             int((x.forest.slots["size"][: len(self._in_use[x])] + DRAFTS)[self._in_use[x]].sum())
             for x in mirrors
         )
 
+    def _parked(self) -> Bounds:
+        """What open sessions take of the shelf's room."""
+        sizes = [(x.model, int(x.forest.slots["read"] @ (x.parked & x.in_use))) for x in self._in_use]
+        return Bounds(sum(size for _, size in sizes), sum(size * model.state_bytes for model, size in sizes))
+
     def _has_room(self, model: Model, tokens: int) -> bool:
         """Whether a text can be read without pushing out an open session."""
-        if (pool := self._pool(model.fingerprint)) is None:
+        if (pool := self.pool(model.fingerprint)) is None:
             return True
-        return not (held := self._open_tokens(pool)) or held + tokens <= pool.tokens
+        return not (held := self._open_tokens(pool)) or held + tokens <= pool.whole
 
     def _evict_orphans(self, pool: Pool) -> None:
         """The oldest end early, as many as the open sessions need the room of."""
         models = {
-            model for model in {key[0] for key in self._orphans} if self._pool(model.fingerprint) is pool
+            model for model in {key[0] for key in self._orphans} if self.pool(model.fingerprint) is pool
         }
         sizes = {key: len(cached) for key, (_, cached) in self._orphans.items() if key[0] in models}
-        excess = self._open_tokens(pool) + sum(sizes.values()) - pool.tokens
+        excess = self._open_tokens(pool) + sum(sizes.values()) - pool.whole
         for key, size in sizes.items():
             if excess > 0:
                 self._end(*key, self._orphans.pop(key)[1])

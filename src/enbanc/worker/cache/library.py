@@ -17,6 +17,7 @@ from enbanc.models.base import Model
 from enbanc.wire.reuse import Published, handle_of
 from enbanc.worker.cache.chores import Chore
 from enbanc.worker.cache.shelf import Entry, Shelf
+from enbanc.worker.effort import Effort, reading
 
 _HANDLE = handle_of("published precedents")
 _GRACE_S = 60.0
@@ -72,9 +73,9 @@ class Library:
             del self._left_at[feed]
             self._listed.pop(feed, None)
 
-    def read(self, allowance: int | None, now: float) -> int:
-        """Read up to `allowance` tokens, and return how many. None is as many as suit a pass of their own."""
-        total = 0
+    def read(self, allowance: int | None, now: float) -> Effort:
+        """Read up to `allowance` tokens. None is as many as suit a pass of their own."""
+        total, efforts = 0, []
         while text := next(iter(self._queue), None):
             model, tokens = text.entry.model, text.entry.tokens
             room = (max(model.read_tokens // 8, 1) if allowance is None else allowance) - total
@@ -83,6 +84,7 @@ class Library:
             if not text.read and not self._begin(text, now):
                 continue
             size = min(len(tokens) - text.read, room)
+            efforts.append(reading(text.read, text.read + size))
             text.read, total = text.read + size, total + size
             if text.read < len(tokens):
                 self._chores.append(partial(model.read, _HANDLE, tokens[: text.read]))
@@ -90,7 +92,7 @@ class Library:
                 self._shelf.keep(text.entry)
                 text.warm = True
                 self._stop_reading(text)
-        return total
+        return Effort(*map(sum, zip(*efforts, strict=True)))
 
     def _begin(self, text: _Text, now: float) -> bool:
         """Start from what another published text has in common with it. False if there is no room."""

@@ -78,7 +78,7 @@ class Shelf:
     def __init__(self, bounds: Bounds, chores: list[Chore]) -> None:
         self.tokens = 0
         self._bytes = 0
-        self._bounds = bounds
+        self._bounds = self._whole = bounds
         self._chores = chores
         self._indexes: dict[tuple[Model, int | None], Prefixes[Entry]] = {}
         """By model and tag. None stands for the published texts. An empty index is removed."""
@@ -138,10 +138,21 @@ class Shelf:
         if entry.expendable:
             self._expendable[entry.handle] = entry
             self._count_expendable(model, len(tokens))
-        while self._sessions and self._exceeds(1, self.tokens, self._bytes, len(self._sessions)):
-            self.drop(self._next_to_go())
+        self._trim()
         if own.size:
             self._chores.append(partial(own.fill, model, entry.handle, tokens, shared))
+
+    def latest(self, model: Model, tags: Iterable[int]) -> list[I32]:
+        """The texts of the ended sessions that have one of the tags, the last used first."""
+        entries = {entry for tag in tags for entry in self._indexes.get((model, tag), ())}
+        return [entry.tokens for entry in sorted(entries, key=lambda entry: -entry.used_at)]
+
+    def set_aside(self, parked: Bounds) -> None:
+        """Leave that much of the room to open sessions."""
+        self._bounds = Bounds(
+            *(max(whole - taken, 0) for whole, taken in zip(self._whole, parked, strict=True))
+        )
+        self._trim()
 
     def erase(self, handle: int) -> None:
         if entry := self._sessions.get(handle):
@@ -174,6 +185,10 @@ class Shelf:
                 self._count(entry.model, size - segment.size)
                 segment.size = size
                 self._chores.append(partial(segment.trim, size))
+
+    def _trim(self) -> None:
+        while self._sessions and self._exceeds(1, self.tokens, self._bytes, len(self._sessions)):
+            self.drop(self._next_to_go())
 
     def _recount_published(self, model: Model) -> None:
         del self._published[model]

@@ -21,7 +21,10 @@ class Tags:
         return self._tags.get(handle, frozenset())
 
     def kin(self, handle: int) -> set[int]:
-        return {other for tag in self.of(handle) for other in self._handles[tag]} - {handle}
+        return self.having(self.of(handle)) - {handle}
+
+    def having(self, tags: Iterable[int]) -> set[int]:
+        return {handle for tag in tags for handle in self._handles.get(tag, ())}
 
     def assign(self, handle: int, tags: Iterable[int], expendable: bool = False) -> None:
         if handle in self._erased_at:

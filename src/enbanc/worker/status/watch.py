@@ -69,7 +69,7 @@ class Watch:
             sessions=worker.scorer.sessions,
             homes=worker.scorer.homes,
             rooms=[
-                ModelRoom(model, held[model], pool.tokens if pool else None) for model, pool in pools.items()
+                ModelRoom(model, held[model], pool.whole if pool else None) for model, pool in pools.items()
             ],
             cache_tokens=report.cache.kept,
             cache_limit=worker.config.cache_tokens,

@@ -23,12 +23,15 @@ BOOK = np.dtype(
         ("sent", np.int64),
         ("hashed", np.int64),  # how many tokens `digest` covers
         ("digest", np.int64),
+        ("lendable", np.int64),  # how much the asker has said that it has already, from its prefix cache
     ]
 )
-BLANK = NONE, NONE, False, 0.0, np.nan, 0.0, NONE, 0, 0, 0, 0, 0
+BLANK = NONE, NONE, False, 0.0, np.nan, 0.0, NONE, 0, 0, 0, 0, 0, 0
 
 SLIGHT = 32
 """A server that is to score a session reads so few tokens itself, since asking would take a pass longer."""
+_AHEAD = 1024
+"""A home takes states from its copy if that has so many more."""
 _RETRY_S = 1.0
 """A request can come before its session has, and is then ignored."""
 
@@ -64,9 +67,11 @@ def choose(
         if not slot["size"]:
             continue
         book, source, unread = books[index], int(sources[index]), slot["size"] - 1 - slot["read"]
+        borrows = source >= 63 and book["asker"] != NONE and book["lendable"] - slot["read"] > SLIGHT
+        source = book["asker"] if borrows else source
         offered = source < 63 and usable >> source & 1 == 1
         lacks = offered and unread > SLIGHT
-        due = lacks and not slot["opened"]  # A prompt may still be in the twin's queue.
+        due = lacks and (borrows or not slot["opened"])  # A prompt may still be in the twin's queue.
         if not due or np.isnan(book["level_at"]):
             book["level_at"], book["patience_s"] = now, 0.0
         book["patience_s"] = max(book["patience_s"], patience_s)
@@ -100,6 +105,8 @@ def subscribe(slots: Records, books: Records, wants: Records, twin: int, feed: i
             if want["start"] >= 0:
                 book["sent"] = max(want["start"], book["sent"] if known and not want["afresh"] else 0)
                 book["asker"], book["feed"], book["slot"] = twin, feed, want["slot"]
+                if want["start"] - slot["read"] >= _AHEAD or not known:
+                    book["lendable"] = want["start"] * (want["start"] - slot["read"] >= _AHEAD)
             elif known:
                 book["asker"] = NONE
     return found

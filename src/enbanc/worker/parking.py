@@ -1,0 +1,73 @@
+"""Chooses which open sessions a model holds ready to score, where the rest can be parked. It has no clock.
+
+A session is parked until a pass first serves it. It stays ready until its room is needed: copies give way
+first, then texts that are being read, and only then sessions that are writing.
+"""
+
+from collections import Counter
+from collections.abc import Collection
+from functools import partial
+
+import numpy as np
+
+from enbanc.wire.leases import DRAFTS
+from enbanc.worker.cache import Caches
+from enbanc.worker.mirror import READING, WRITING, Mirror
+from enbanc.worker.pool import Pool
+
+_TURN_S = 0.8
+
+
+class Parking:
+    """For the planning of one pass."""
+
+    def __init__(self, mirrors: Collection[Mirror], caches: Caches, long: int, now: float) -> None:
+        self._caches, self._now = caches, now
+        pools = {mirror: caches.pool(mirror.model.fingerprint) for mirror in mirrors}
+        self._pools = {mirror: pool for mirror, pool in pools.items() if pool and pool.parking}
+        self._ready = {mirror: mirror.ready(long) for mirror in self._pools}
+        self._used = Counter[Pool]()
+        for mirror, pool in self._pools.items():
+            self._used[pool] += self._ready[mirror].total
+        for pool in self._used:  # Sessions have grown.
+            self._clear(pool, 0, WRITING)
+
+    def make_room(self, mirror: Mirror, slot: int, more: int, *, urgent: bool) -> bool:
+        """Whether a slot can be served, and read so many more tokens. If `urgent`, any other gives way."""
+        if pool := self._pools.get(mirror):
+            held = self._ready[mirror].tokens
+            more = max(int(mirror.forest.slots[slot]["read"]) + more + DRAFTS - held[slot], 0)
+            own, held[slot] = held[slot], 0
+            if not self._clear(pool, more, WRITING if urgent else READING if mirror.mine[slot] else -1, own):
+                held[slot] = own
+                return False
+            self._used[pool] += more
+        return True
+
+    def is_due(self, mirror: Mirror, slot: int) -> bool:
+        """Whether a session may take the room of others that write. Each exchange costs a restoring."""
+        return bool(mirror.mine[slot] and not self._now < mirror.clocks[slot]["parked_at"] + _TURN_S)
+
+    def _clear(self, pool: Pool, tokens: int, dearest: int, own: int = 0) -> bool:
+        """Of each kind, the shortest that is enough goes, or else the longest. One text alone always fits."""
+        if (excess := self._used[pool] + tokens - pool.tokens) <= 0:
+            return True
+        held = [
+            (int(ready.kinds[slot]), int(ready.tokens[slot]), mirror, slot)
+            for mirror, ready in self._ready.items()
+            if self._pools[mirror] is pool
+            for slot in np.flatnonzero(ready.tokens * (ready.kinds <= dearest)).tolist()
+        ]
+        if not tokens and len(held) == 1:
+            return True
+        if sum(each[1] for each in held) < min(excess, self._used[pool] - own):
+            return False
+        while excess > 0 and held:
+            chosen = min(held, key=lambda each: (each[0], each[1] < excess, abs(each[1] - excess)))
+            held.remove(chosen)
+            _, size, mirror, slot = chosen
+            self._caches.add_chores([partial(pool.park, *mirror.park(slot))])
+            self._ready[mirror].tokens[slot], mirror.clocks[slot]["parked_at"] = 0, self._now
+            self._used[pool] -= size
+            excess -= size
+        return True

@@ -1,0 +1,240 @@
+"""A firm reads a contract once, holds no more ready than it may, and writes on while it reads."""
+
+import random
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from enbanc.coordinator.placement.source import Source
+from enbanc.coordinator.policy.price import long_texts
+from enbanc.domain.settings import Settings
+from enbanc.forest.prefixes import shared_length
+from enbanc.forest.work import Tagged
+from enbanc.wire.reuse import handle_of
+from enbanc.worker.cache import Bounds, Caches
+from enbanc.worker.effort import Effort, injected, reading
+from enbanc.worker.meter import Meter
+from enbanc.worker.pool import Limits, Pooled
+from enbanc.worker.scorer import Scorer
+from tests.engine import test_twins
+from tests.engine.rig import MadeUp, Rig
+from tests.engine.test_long_texts import Thin
+
+SIZE, SERVERS, ADA, BEN = 5000, 4, 7 << 28, 9 << 28
+
+
+@pytest.fixture(autouse=True)
+def long_context(monkeypatch):
+    monkeypatch.setattr(MadeUp, "context", 1 << 17)
+
+
+def text(seed, size=SIZE):
+    return random.Random(seed).choices(range(3, 60), k=size)
+
+
+class Counting(test_twins.Stateful):
+    """It counts the states that it works out and is given whole, and the most that it has held."""
+
+    read_tokens = 1024
+
+    def __init__(self, style):
+        super().__init__(style)
+        self.computed = self.restored = self.most_held = 0
+        self.drafts = defaultdict(set)
+
+    def read(self, handle, prefix):
+        held, states = self.caches[handle][: len(prefix)], self.states_of(prefix)
+        known = shared_length(held, states)
+        self.computed += len(new := set(enumerate(states[known:].tolist(), known)) - self.drafts[handle])
+        self.drafts[handle] |= new
+        super().read(handle, prefix)
+        self.most_held = max(self.most_held, sum(map(len, self.caches.values())))
+
+    def forget(self, handle):
+        super().forget(handle)
+        self.drafts.pop(handle, None)
+
+    def restore(self, handle, prefix, states):
+        super().restore(handle, prefix, states)
+        self.restored += len(prefix)
+
+    def extend(self, handle, prefix, start, states):
+        super().extend(handle, prefix, start, states)
+        self.restored -= len(prefix)
+
+
+class Firm(test_twins.Linked):
+    """`passes` has each server's, for the first firm."""
+
+    def __init__(self, open_tokens=None, servers=SERVERS):
+        self.limits, self.passes, self.all_models = Limits(open_tokens, *Bounds()), [], []
+        super().__init__(servers, sessions=0)
+
+    def connect(self, link, **options):
+        model = Counting(link // self.servers)
+        pool = self.limits.pool(model) if link < self.servers else None
+        self.scorers[link] = scorer = Scorer(
+            max_entries=1000, audits=True, caches=Caches(pool=lambda _: pool)
+        )
+        Rig.connect(self, link, Pooled(model, pool) if pool else model, **options)
+        if link < self.servers:
+            self.all_models.append(model)
+            scorer.next_pass = lambda now, plan=scorer.next_pass: self.noted(link, plan(now))
+
+    def noted(self, link, work):
+        self.passes += [(link, work)] if work else []
+        return work
+
+    def score(self, link):
+        super().score(link)
+        self.engine.overhear(link, self.scorers[link].load, self.scorers[link].progress([0]))
+
+    def crash(self, link):
+        self.engine.detach(link)
+        self.rounds(1, without=[link])
+        self.connect(link)
+        self.link(link)
+
+    def ask(self, prompt, tag=ADA, max_tokens=20):
+        name = str(len(self.requests))
+        self.requests[name] = (
+            prompt,
+            Settings(seed=len(self.requests), max_tokens=max_tokens, ignore_eos=True),
+        )
+        self.engine.open(name, prompt, 0, self.requests[name][1], self.now, user=tag)
+        self.engine.tag(name, Tagged(handle_of(name), [tag]))
+        return name
+
+    def write(self, *asked, **options):
+        """Returns what the first firm read for one session."""
+        before = sum(self.reads)
+        self.ask(*asked, **options)
+        while self.engine.sessions:
+            self.rounds(1)
+        self.rounds(10)
+        return sum(self.reads) - before
+
+    def charged(self):
+        return Effort(*np.sum([work.effort for _, work in self.passes], axis=0))
+
+
+@pytest.mark.parametrize("open_tokens", [None, 3 * SIZE])
+def test_a_contract_is_read_once_and_after_an_edit_only_what_follows(open_tokens):
+    firm, contract = Firm(open_tokens), text(0)
+    assert SIZE <= firm.write(contract + text(1, 30)) < SIZE + 60
+    for seed in range(2, 6):
+        assert firm.write(contract + text(seed, 30)) < 60
+    contract[3000] = 2
+    assert SIZE - 3000 <= firm.write(contract + text(6, 30)) < SIZE - 3000 + 60
+    assert firm.write(contract, BEN) >= SIZE - 1
+    firm.assert_ends_right()
+
+
+def test_a_contract_comes_back_from_a_twins_cache():
+    firm = Firm(servers=2)
+    firm.write(text(0, 4 * SIZE))
+    for link in range(2):
+        firm.crash(link)
+        assert firm.write(text(0, 4 * SIZE) + text(link, 30), max_tokens=60) <= 2 * Counting.read_tokens + 60
+    firm.assert_ends_right()
+
+
+def test_a_lost_home_costs_no_reading():
+    firm = Firm(3 * SIZE)
+    name = firm.ask(text(0), max_tokens=150)
+    while len(firm.written[name]) < 30:
+        firm.rounds(1)
+    firm.crash(int(np.argmax(firm.reads)))
+    firm.assert_ends_right()
+    assert sum(firm.reads) < SIZE + 100
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_model_holds_no_more_than_it_may_and_does_nothing_that_is_not_charged(seed):
+    firm, rng = Firm(open_tokens := 12_000, servers=2), random.Random(seed)
+    for number in range(14):
+        user = rng.randrange(7)
+        firm.ask(text(user, 2000 + 900 * user) + text(number, 30), user << 29, rng.randrange(5, 40))
+        firm.run(seed, steps=rng.randrange(12))
+        if number == 9:
+            firm.crash(rng.randrange(2))
+    firm.assert_ends_right(seed=seed)
+    assert max(model.most_held for model in firm.all_models) <= open_tokens
+    computed, restored = np.sum([(model.computed, model.restored) for model in firm.all_models], axis=0)
+    charged = firm.charged()
+    assert (
+        computed <= charged.tokens and open_tokens < restored <= charged.restored + charged.tokens - computed
+    )
+
+
+def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores():
+    firm = Firm(servers=1)
+    firm.write(text(0), max_tokens=1)
+    assert firm.charged() == (SIZE, 1024 * (1 + 2 + 3 + 4) + SIZE - 1, SIZE * (SIZE - 1) // 2, 0)
+    firm.passes.clear()
+    firm.write(text(0) + text(1, 30), max_tokens=1)
+    assert firm.charged() == (30, SIZE, sum(range(SIZE, SIZE + 30)), SIZE)
+
+
+def test_a_session_has_every_second_pass_while_a_contract_is_read_and_the_reader_sees_how_far():
+    firm = Firm(servers=1)
+    writer = firm.ask(text(1, 50), BEN, max_tokens=400)
+    firm.rounds(5)
+    reader, seen = firm.ask(text(0, 8 * SIZE)), []
+    firm.passes.clear()
+    while not firm.written[reader]:
+        firm.rounds(1)
+        seen += [each for name, each in firm.engine.reading().items() if name == reader]
+    kinds = "".join("w" if work.writes else "r" for _, work in firm.passes)
+    assert (
+        kinds.count("r") == -(-8 * SIZE // Counting.read_tokens)
+        and "rrr" not in kinds
+        and len(firm.written[writer]) > 39
+    )
+    assert [each.read for each in seen] == sorted(each.read for each in seen)
+    assert len({each.read for each in seen}) > 30 and {each.total for each in seen} == {8 * SIZE}
+    firm.assert_ends_right()
+    assert not firm.engine.reading()
+
+
+def test_a_writer_leaves_a_server_that_has_much_to_read():
+    firm = Firm(servers=2)
+    writers = [firm.ask(text(user), user << 31, max_tokens=1500) for user in range(2)]
+    assert {server for servers in firm.rounds(80).values() for server in servers} == {0, 1}
+    before, reader = np.array(firm.reads), firm.ask(text(2, 24 * SIZE), BEN)
+    firm.rounds(60)
+    givers, busy = firm.rounds(10), int(np.argmax(firm.reads - before))
+    assert not firm.written[reader] and [givers[name] for name in writers] == [{1 - busy}] * 2
+    assert (firm.reads - before)[1 - busy] < 100
+
+
+def test_the_costs_of_long_texts_are_learnt_from_passes_despite_stalls():
+    meter, rng, each_s = Meter(4096), np.random.default_rng(0), injected(60, 75, 2.5, 5)
+    for number in range(300):
+        start, nodes, held = rng.integers(60_000), rng.integers(20, 300), rng.integers(100_000, 400_000)
+        writing = Effort(nodes, held, nodes * held / 20, start * (number % 8 == 0))
+        effort = reading(start, start + rng.integers(500, 2000)) if number % 2 else writing
+        meter.record(effort, 0.02 + effort.lasts_s(each_s) + rng.uniform(0, 2e-3) + 0.5 * (number % 25 == 3))
+    assert (meter.token_s, *meter.each_s[1:]) == pytest.approx(each_s, rel=0.1)
+    source = Source(0, token_s=meter.token_s, pair_s=meter.each_s.pairs)
+    short, long = long_texts([source], np.array([0, 96_000]))[1]
+    assert long / short == pytest.approx(5, rel=0.1)
+
+
+def test_a_contract_crosses_a_firms_link_once():
+    rig, contract = Thin(), text(0, 4 * SIZE)
+    rig.models[0] = Counting(0)
+    rig.connect(0)
+
+    def carried(name, prompt, tag=ADA):
+        before, rig.requests[name] = rig.carried, (prompt, Settings(seed=1, max_tokens=3, ignore_eos=True))
+        rig.engine.open(name, prompt, 0, rig.requests[name][1], rig.now)
+        rig.engine.tag(name, Tagged(handle_of(name), [tag]))
+        rig.finish()
+        return rig.carried - before
+
+    assert carried("first", contract + text(1, 30)) > 4 * SIZE
+    assert carried("again", contract + text(2, 30)) < 2000
+    assert SIZE < carried("edited", [*contract[: 3 * SIZE], 2, *contract[3 * SIZE :]]) < SIZE + 2500
+    assert carried("another user's", contract, BEN) > 4 * SIZE
