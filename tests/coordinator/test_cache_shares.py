@@ -47,7 +47,7 @@ class Consortium:
             settings=Settings(seed=1),
             created_at=0,
         )
-        self.panel.engine.open(session.id, prompt[:1], 0, session.settings, 0)
+        self.panel.engine.open(session.id, [1], 0, session.settings, 0)
         sharing.opened(session, self.panel, output)
         while len(output) < length:
             output += text(number, 50)

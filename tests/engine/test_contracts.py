@@ -162,10 +162,10 @@ def test_a_model_holds_no_more_than_it_may_and_does_nothing_that_is_not_charged(
     firm.assert_ends_right(seed=seed)
     assert max(model.most_held for model in firm.all_models) <= open_tokens
     computed, restored = np.sum([(model.computed, model.restored) for model in firm.all_models], axis=0)
-    charged = firm.charged()
-    assert (
-        computed <= charged.tokens and open_tokens < restored <= charged.restored + charged.tokens - computed
-    )
+    charged, each_s = firm.charged(), injected(60, 0, 0, 5)
+    assert computed <= charged.tokens and restored > 5 * open_tokens
+    # A few tokens of a text that gave way are brought back, but charged as read.
+    assert Effort(computed, 0, 0, restored).lasts_s(each_s) <= charged.lasts_s(each_s)
 
 
 def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores():

@@ -255,7 +255,6 @@ class Coordinator:
             absent={roster: absent for roster, (absent, _) in calls.items()},
             silent=silent,
             paused=self._sessions.paused,
-            queue=self._sessions.queue(),
             reading=(reading := self._sessions.reading()),
             queue={name: each for name, each in self._sessions.queue().items() if name not in reading},
             spending=spending,

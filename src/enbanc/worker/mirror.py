@@ -157,6 +157,7 @@ class Mirror:
         """The slots whose states are to come from a twin. They are neither read nor scored."""
         self.parked: Flags = np.zeros(0, np.bool_)
         """The slots whose states must be brought back before they are served."""
+        self._has_parked = False
         self.clocks: Records = np.zeros(0, _CLOCK)
         self.behind = 0
         """How many of their tokens are overdue."""
@@ -200,7 +201,10 @@ class Mirror:
             raise ProtocolError("an edit is cut short")
         edits = numbers.reshape(-1, 4)
         self._check(_highest_added(edits))
+        kept = self.forest.slots["read"][self.parked] if self._has_parked else None
         self.forest.edit(edits)
+        if kept is not None:  # A draft that was scored before its text was parked is no longer read.
+            self.forest.slots["read"][self.parked] = kept
         for question in work.follow_ups:
             self._check(max(question.named, default=0))
             self.forest.follow_up(question)
@@ -222,7 +226,7 @@ class Mirror:
         row, nodes = self.forest.slots[slot], self.forest.nodes
         kept, self.parked[slot] = self.forest.trunk(slot)[: row["read"]], True
         lost = np.count_nonzero((nodes["slot"] == slot) & (nodes["size"] > 0) & (nodes["scored"] > 0))
-        row["read"] = max(row["read"] - lost, 0)
+        row["read"], self._has_parked = max(row["read"] - lost, 0), True
         return int(row["handle"]), kept
 
     def claim(self, served: Flags, reads: I64, *, drafts: bool) -> tuple[tuple[I64, I64, I64], Effort]:

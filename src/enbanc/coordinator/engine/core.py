@@ -142,6 +142,7 @@ class Engine:
     def owed(self, slots: I64) -> Flags:
         """For each of those slots and each firm, whether the next token awaits its answer."""
         return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
+
     def reading(self) -> dict[str, Reading]:
         """The sessions whose long prompts some firm says that it has yet to read."""
         texts, slots, found = self._dispatch.progress.texts(), self._editor.forest.slots, {}
