@@ -102,6 +102,8 @@ class ServerStatus(msgspec.Struct):
     """The coordinator's capabilities that it does not have, or has turned off."""
     token_s: float = 0.0
     """How much longer one more token makes its pass, or 0 if it has not measured that."""
+    read_apart: int = 0
+    """The part of `read` that was long texts."""
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):

@@ -148,6 +148,8 @@ class ServerReport(msgspec.Struct, tag=2):
     false_alarms: _Count = 0
     """How often it reported a twin as frozen, and how often it then heard from that one within 0.1 s."""
     asks_cover: bool = False
+    read_apart: _Count = 0
+    """The part of `read` that had passes of its own."""
     unread: dict[Int64, tuple[_Count, _Seconds]] = {}
     """By handle, for this coordinator's long reads: the tokens that are read, and the time to the end."""
 

@@ -187,7 +187,7 @@ class Worker:
             await asyncio.sleep(_LEASE_S)
             told = {feed: lease for feed, lease in told.items() if feed in self.claims}
             for pool, tenants in self._tenants().items():
-                for feed, lease in divide(pool.tokens, tenants).items():
+                for feed, lease in divide(pool.whole, tenants).items():
                     if is_news(lease, told.get(feed), tenants[feed].claim):
                         told[feed] = lease
                         self.routes[feed][0].send(lease)
@@ -249,6 +249,7 @@ class Worker:
             self._report.passes += 1
             self._report.scored += work.scored
             self._report.read += work.read
+            self._report.read_apart += 0 if work.writes else work.read
             await self.evaluations.take_turn(idle=False)
             # Two turns of the loop span one poll of the sockets, so what came during a stall joins in.
             await asyncio.sleep(0)

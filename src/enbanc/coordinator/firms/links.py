@@ -372,6 +372,7 @@ class Downlink(Channel[FromWorker]):
             passes=report.passes,
             scored=report.scored,
             read=report.read,
+            read_apart=report.read_apart,
             token_s=report.load.token_s,
             answers=sum(wait.count for wait in waits),
             waited_s=sum(wait.total_s for wait in waits),

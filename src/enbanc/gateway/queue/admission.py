@@ -133,7 +133,7 @@ class Admission:
         moves = self.gate.review(
             began,
             running + [each.session for each in self._newcomers.values()],
-            (Reader(x.firm, x.server, x.read, x.token_s) for x in servers.values()),
+            (Reader(x.firm, x.server, x.read - x.read_apart, x.token_s) for x in servers.values()),
             resting.union(*(status.paused for status in statuses)),
             lambda roster: self._feeds.absent(roster) == [],
         )

@@ -37,7 +37,7 @@ class Reader(NamedTuple):
     firm: str
     server: int
     read: int
-    """Tokens, since it started."""
+    """Tokens of short prompts, since it started."""
     token_s: float
     """0 if it has not measured that yet."""
 

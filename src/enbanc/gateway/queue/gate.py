@@ -21,7 +21,7 @@ from enbanc.tuning import Tuning
 _MOST_OWN = 0.1
 """A prompt waits for at most this share of the firms' time to be free, so that a long one ever starts."""
 _LONG = int(Tuning().long_text)
-"""A longer prompt counts only as this long. Its reading takes turns with writing, however much is left."""
+"""So much is read in turns with the writing, however much waits. It shows only in the measured output."""
 _LONG_BACKLOG_S = 15.0
 """Another starts only while the slowest firm could read the rest of those in this time."""
 _MOST_STARTS = 64
@@ -63,6 +63,10 @@ class Moves(NamedTuple):
     stop: list[Open]
 
 
+def _short(session: Open) -> int:
+    return session.unread * (session.unread < _LONG)
+
+
 @dataclass
 class _Band:
     line: Line
@@ -74,7 +78,7 @@ class _Band:
     prompts: int = 0
     """What the firms have yet to read of them, and that with what they have read."""
     long_unread: int = 0
-    """What those leave out of long prompts."""
+    """The long prompts, which those leave out."""
     writing: int = 0
     """How many of them have had a token."""
     started: int = 0
@@ -88,9 +92,10 @@ class _Band:
 
     def add(self, session: Open) -> None:
         self.running.append(session)
-        self.unread += min(session.unread, _LONG) * (not session.count)
-        self.long_unread += max(session.unread - _LONG, 0) * (not session.count)
-        self.prompts += min(session.unread, _LONG)
+        short = _short(session)
+        self.unread += short * (not session.count)
+        self.long_unread += (session.unread - short) * (not session.count)
+        self.prompts += short
         self.writing += session.count > 0
 
 
@@ -262,7 +267,7 @@ class Gate:
             return []
         running.sort(key=lambda session: -session.count)
         stop, running[int(places) :] = running[int(places) :], []
-        self._bulk.unread -= sum(min(each.unread, _LONG) for each in stop if not each.count)
+        self._bulk.unread -= sum(_short(each) for each in stop if not each.count)
         self._owned -= len(stop)
         return stop
 
@@ -288,7 +293,7 @@ class Gate:
             return sessions < self._bulk_places() and debt < forecast.tokens_in(self._tuning.bulk_share)
         if sessions < LEAST_SESSIONS or not self._config.speed_floor:
             return True
-        if session.unread > _LONG and band.long_unread * forecast.token_s > _LONG_BACKLOG_S:
+        if session.unread >= _LONG and band.long_unread * forecast.token_s > _LONG_BACKLOG_S:
             return False
         aim = forecast.aim * (
             self._tuning.bulk_speed if band is self._bulk else 1 if band.waiting else _LENIENCE
@@ -296,7 +301,7 @@ class Gate:
         if self._is_crowd:
             reading = band.prompts * forecast.token_s * aim / forecast.length
         else:
-            reading = forecast.reading(band.unread + min(session.unread, forecast.tokens_in(_MOST_OWN)))
+            reading = forecast.reading(band.unread + min(_short(session), forecast.tokens_in(_MOST_OWN)))
         lasting = min(forecast.length / aim, 1)  # One that ends within a second takes only part of a place.
         return (band.writing + lasting * (sessions + 1 - band.writing)) * aim <= forecast.output * (
             1 - reading
