@@ -1,6 +1,6 @@
 # After a change of roster, a hung firm goes unnamed for the new one
 
-**Still open.**
+**Mended later:** see [slow-drafts.md](slow-drafts.md#paused).
 
 **Found by.** The tester of the coordinators' fixes, a model. The code before those fixes did it too.
 

@@ -1,6 +1,6 @@
 # The status says that others get answers from a hung firm that they ask nothing
 
-**Still open.**
+**Mended later:** see [slow-drafts.md](slow-drafts.md#paused).
 
 **Found by.** The model that mended [the hidden pause](bug-wrong-new-pause-hidden-by-waiting-room.md).
 

@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Still open.** A stream does not know its session's owner, so it names both firms. The return of either resumes the session. `test_a_stream_names_only_the_firm_that_its_own_coordinator_lacks` is expected to fail.
+**[Mended later](slow-drafts.md#paused).** A stream does not know its session's owner, so it names both firms. The return of either resumes the session. `test_a_stream_names_only_the_firm_that_its_own_coordinator_lacks` is expected to fail.
 No fix for that was tried. Two were thought over and dropped: the owner at the stream's start goes stale in a takeover, and a coordinator that lists its waiting sessions would, without the store, list those that run elsewhere.

@@ -1,0 +1,53 @@
+# Saying why a draft was slow
+
+**The problem.** A model that played the operator froze one firm for 87% of the time. The status said that no firm set the pace, since it compared the medians of servers' answers, which leave stalls out on purpose.
+It also added a server's own forecast of its backlog to those, and so reported 54 s that nobody had waited. Sessions kept no times at all.
+
+**The design (f500291).** Measure what sessions wait for, and not how parts behave. A session's next token is owed by some firms, which the table of answers already shows.
+A timer reads that between steps. Each session's share is its account, and the sums are the status, so the two cannot disagree. The servers' usual answers now only say what limits a firm that has been named.
+
+| Choice | Passed over, untried | Why |
+| --- | --- | --- |
+| Samples | Timing each token, or each change of state | The step is not touched, and a session that stands is counted although nothing happens to it |
+| A firm is blamed once half have answered | Always blaming the last | Someone is always last. With two slow firms it would hide one |
+| A table of its own, with one read and one write a second for all sessions | Riding on the appends | The session that matters most stands and is then cancelled, so it makes no append. Nor can the last append hold its own delay |
+| A trigger makes the row, and coordinators only update it | Coordinators insert | An insert can cross a deletion, unless it locks sessions against the commits. One more statement at the start would be one more round trip |
+| Six firms by name | All firms | 89 bytes at most, even with an hour for each of 96 firms |
+
+A coordinator that wakes from a freeze would put all of it to sessions that had long gone on elsewhere. So a former owner may add 5 s at most, and what nobody accounts for is shown as `moving`.
+With one of two coordinators frozen for 9 s and the other then killed, four sessions' causes added up to their 26.2 s, of which 1.8 to 2.6 s were `moving`.
+
+## Cost
+
+`bench workday` with 100 lanes, three firms under the reference's conditions, one coordinator and SQLite, on a machine with a load of about 60 on 32 cores. The figures are the loop's processor time inside the two jobs, in ms a second.
+
+| Sampler | Samples | Saving and logging | The whole loop |
+| --- | --- | --- | --- |
+| NumPy, ten times a second | 4.9 to 5.9 | 1.7 to 2.6 | 345 |
+| One kernel, five times a second from 50 sessions on | 2.0 to 2.2 | 1.6 to 2.4 | 370 |
+
+I had guessed 0.2 ms for a sample in NumPy. It was 0.55, and the kernel alone brought only 0.42: the rest of the gain is the lower rate. That leaves 0.4% of a core, or 1.1% of this loop's work.
+It was not measured with 24 firms, where a session costs the loop much more and its account little more.
+
+On PostgreSQL, 30,000 rows that were each updated twice took 254 bytes each with their indexes, or 294 with the largest account, when vacuumed every 1,000 rows. With no vacuum, 20,000 took 346 and 425. The session's own row grows by 8.
+
+## What failed
+
+- **A loop was called saturated at 95% of a processor.** A flooded gateway on the shared machine was then not named. Now a loop is saturated if it has work in every turn, which holds whatever share it gets.
+- **Twelve sessions at `k` = 1,024 did not overload a link of 10 Mbit/s.** The test failed, and the accounts showed that the status was right: 82% of their time was rounds, and 10% that firm. The link is now 2 Mbit/s.
+- **A sentence on open sessions** changed every second, so two reads of a session that stood differed. Only ended ones have it now.
+
+With a load of 50 to 90, each of 24 faults was named in 1.1 to 4.8 s. A coordinator, drafter, twin or store that is overloaded by real work is not among them: those are only frozen for shorter and longer stretches.
+
+## Paused
+
+A session used to be paused when it had stood for 2 s, whatever the firms were doing. That rule is gone, so a firm that reads a contract or a lost server's sessions is busy, and not absent.
+One pass of over 2 s still cannot be told from a hang: at 1.5 ms a token, a prompt of 3,500 showed as paused. At 60 µs, 127,000 did not.
+
+Three older faults had one cause: each place decided for itself which firms were silent.
+
+| Fault | Now |
+| --- | --- |
+| [The report believed idle coordinators](bug-wrong-new-status-believes-idle-coordinators.md) | It takes the list by which its gateway pauses and refuses |
+| [A hung firm went unnamed for a new roster](bug-wrong-new-hung-firm-unnamed-for-new-roster.md) | A server's debt to any roster counts for all, and that coordinator is a witness for all |
+| [A stream named another coordinator's firm](bug-wrong-new-two-cuts-name-one-firm.md) | It knows its owner from the look in the store that a quiet stream gets anyway |
