@@ -90,6 +90,13 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
         str | None, _help("The host:port that workers are told, if not that of listen.", extra=_ADDRESS)
     ] = None
     drafter: Annotated[str | None, _help("The drafter's folder.", extra=_PATH)] = None
+    # Gains 16% on a simulated `peak`. Off because it needs an accelerator as strong as a
+    # firm's for each coordinator. Set it if there is one to spare, the firms' servers are busy, and a model
+    # that guesses clearly better than `drafter` is too slow to replace it: journal/second-drafter.md.
+    second_drafter: Annotated[
+        str | None,
+        _help("The folder of a stronger drafter, which checks the first one's guesses.", extra=_PATH),
+    ] = None
     draft_tokens: Annotated[int, _help("The most guesses of the drafter in a row, 0 to 64.", ge=0, le=64)] = (
         64
     )
@@ -99,6 +106,8 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
     link_timeout_s: Annotated[float, _help("Seconds of silence that end a firm's link.", ge=1)] = 4.0
     drafter_pass_ms: Annotated[float, _help("Injected: the drafter's milliseconds for a pass.", ge=0)] = 0.0
     drafter_position_us: Annotated[float, _help("Injected: its microseconds for each token.", ge=0)] = 0.0
+    second_drafter_pass_ms: Annotated[float, _help("Injected: the second drafter's pass.", ge=0)] = 0.0
+    second_drafter_position_us: Annotated[float, _help("Injected: its time for each token.", ge=0)] = 0.0
 
 
 class WorkerConfig(Config, frozen=True, kw_only=True):

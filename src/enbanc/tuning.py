@@ -96,6 +96,12 @@ class Tuning:
     drafter_reading: float = 1
     """A pass reads prompts for at most this multiple of its fixed time."""
 
+    # What a second drafter works on: policy/checking.py, journal/second-drafter.md
+    second_bar: float = 2
+    """It is told bars this many times as high as the first drafter is, since its tokens are dearer."""
+    second_reading_s: float = 0.5
+    """It is not told of a session whose text would take it longer than this to read."""
+
     # Who needs speed most: policy/need.py
     aim: float = 0.92
     """The speed that every session aims for, as a multiple of the mean of their forecast speeds."""

@@ -26,20 +26,11 @@ class Watched(MadeUp):
         self.forgotten.append(handle)
 
 
-class Ahead(Rig):
-    """The drafter runs `passes` passes for each step of the engine."""
-
-    def __init__(self, model, passes=3, cost=COST, **options):
-        self.briefs, self.passes, self.cost = deque(), passes, cost
+class Process:
+    def __init__(self, model, cost=COST):
+        self.briefs, self.cost = deque(), cost
         self.drafter = Lookahead(model, cost)
         self.remote = Remote(Hello("ahead", model.vocabulary, model.context, cost), self.briefs.append)
-        firms = [MadeUp(firm, 0.02) for firm in range(2)]
-        super().__init__([1, 1], models=firms, drafter=self.remote, answer_s=0.01, **options)
-
-    def step(self):
-        super().step()
-        for _ in range(self.passes):
-            self.draft()
 
     def draft(self):
         """Run one pass, and return it; or None if the drafter sleeps."""
@@ -51,6 +42,21 @@ class Ahead(Rig):
         elif receipt := self.drafter.receipt():
             self.remote.receive(receipt)
         return work
+
+
+class Ahead(Rig, Process):
+    """The drafter runs `passes` passes for each step of the engine."""
+
+    def __init__(self, model, passes=3, cost=COST, **options):
+        Process.__init__(self, model, cost)
+        self.passes = passes
+        firms = [MadeUp(firm, 0.02) for firm in range(2)]
+        super().__init__([1, 1], models=firms, drafter=self.remote, answer_s=0.01, **options)
+
+    def step(self):
+        super().step()
+        for _ in range(self.passes):
+            self.draft()
 
     def rounds(self, most=1000):
         """Run until every session is over, with firms that answer each step. Returns the steps."""

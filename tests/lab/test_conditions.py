@@ -52,5 +52,8 @@ def test_the_conditions_with_a_drafter_that_takes_time() -> None:
     small, full, large = map(load_conditions, ("small-drafter", "full-drafter", "large-models"))
     assert small.firms == full.firms == reference().firms
     assert (small.drafter, full.drafter) == (Drafter("trigram", 6, 3), Drafter("public", 20, 10))
-    assert large.drafter == small.drafter
+    assert large.drafter == small.drafter and large.second_drafter.model is None
+    second = load_conditions("second-drafter")
+    assert (second.firms, second.drafter) == (large.firms, large.drafter)
+    assert second.second_drafter == Drafter("public", 20, 60)
     assert large.firms[23] == Firm(1, 40, 100, 20, 60, 0.01, (200, 800), servers=4)

@@ -37,3 +37,15 @@ def test_a_misspelt_drafter_is_refused_and_moves_nothing(tmp_path: Path) -> None
     with pytest.raises(ClusterError, match="neither a folder nor one of: distilled"):
         start(home, "trigrm")
     assert (home.drafter / "name").read_text() == "own"
+
+
+def test_a_second_drafter_lasts_for_one_run_and_needs_a_first(tmp_path: Path) -> None:
+    home, strong = Home(tmp_path / "cluster"), drafter(tmp_path / "strong", "strong")
+    drafter(home.drafter, "own")
+    choose(home, Drafting(second_drafter=strong))
+    assert (home.second_drafter / "name").read_text() == "strong"
+    assert start(home) == "own" and not home.second_drafter.exists()
+    with pytest.raises(ClusterError, match="needs a first"):
+        choose(home, Drafting(drafter="none", second_drafter=strong))
+    with pytest.raises(ClusterError, match="neither a folder"):
+        choose(home, Drafting(second_drafter=str(tmp_path / "absent")))

@@ -16,3 +16,6 @@ Drafter = Annotated[
     str | None,
     Option(help="A drafter's folder; the stand-ins' `distilled`, `trigram` or `public`; or `none`."),
 ]
+SecondDrafter = Annotated[
+    str | None, Option(help="A stronger drafter that checks the first one's guesses, named likewise.")
+]

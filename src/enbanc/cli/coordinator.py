@@ -24,16 +24,17 @@ app = typer.Typer()
 @configured(CoordinatorConfig)
 def coordinator(config: CoordinatorConfig) -> None:
     """Draft, collect the firms' scores, blend and commit."""
+    if config.second_drafter and not config.drafter:
+        raise ConfigError("second_drafter: it checks the guesses of `drafter`, so set that too")
     credentials = Credentials(config.identity, Role.COORDINATOR)
     name = config.name or credentials.identity.name
     log.configure(name)
     structlog.get_logger().info("loading kernels; the first start on a machine compiles them")
     pace = Pace(config.drafter_pass_ms, config.drafter_position_us)
-    try:
-        drafters = DrafterFolder(f"{name}/drafter", Path(config.drafter), pace) if config.drafter else None
-    except ModelError as error:
-        raise ConfigError(f"drafter: {error}") from None
-    warm()
+    drafters = _folder(name, "drafter", config.drafter, pace, apart=False)
+    pace = Pace(config.second_drafter_pass_ms, config.second_drafter_position_us)
+    second_drafters = _folder(name, "second_drafter", config.second_drafter, pace, apart=True)
+    warm(second_drafter=second_drafters is not None)
 
     async def run(stop: asyncio.Event) -> None:
         try:
@@ -41,6 +42,13 @@ def coordinator(config: CoordinatorConfig) -> None:
         except StoreError as error:
             raise ConfigError(f"store: {error}") from None
         async with store:
-            await Coordinator(name, config, credentials, store, drafters).run(stop)
+            await Coordinator(name, config, credentials, store, drafters, second_drafters).run(stop)
 
     serve(run)
+
+
+def _folder(node: str, setting: str, path: str | None, pace: Pace, apart: bool) -> DrafterFolder | None:
+    try:
+        return DrafterFolder(f"{node}/{setting}", Path(path), pace, apart) if path else None
+    except ModelError as error:
+        raise ConfigError(f"{setting}: {error}") from None

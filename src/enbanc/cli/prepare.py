@@ -28,6 +28,7 @@ def prepare(
     models: flags.Models = None,
     draft_tokens: flags.DraftTokens = None,
     drafter: flags.Drafter = None,
+    second_drafter: flags.SecondDrafter = None,
 ) -> None:
     """Lay out a test cluster over several machines of a private network."""
     with orderly(), contextlib.closing(Bars()) as bars:
@@ -35,7 +36,7 @@ def prepare(
             directory,
             load_hosts(hosts),
             None if conditions is None else load_conditions(conditions),
-            drafting=Drafting(draft_tokens, drafter),
+            drafting=Drafting(draft_tokens, drafter, second_drafter),
             models=models or (),
             first_port=first_port,
             progress=bars,

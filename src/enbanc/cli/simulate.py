@@ -66,7 +66,9 @@ def simulate(
     with orderly(interrupted=130), contextlib.closing(Bars()) as bars:
         folder, outcomes = drafter_folder(drafter or scenario.conditions.drafter.model or "distilled"), []
         scenarios = [dataclasses.replace(scenario, seed=seed + number) for number in range(runs)]
-        trials = [run.Trial(workload, lanes, folder, each) for each in scenarios]
+        named = scenario.conditions.second_drafter.model
+        second = drafter_folder(named) if named and named != "none" else None
+        trials = [run.Trial(workload, lanes, folder, each, second) for each in scenarios]
         bars("Runs", 0, runs)
         for outcome in run_all(run.simulate, trials, min(runs, usable_cores())):
             outcomes.append(outcome)

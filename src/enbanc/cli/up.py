@@ -59,6 +59,7 @@ def up(
     models: flags.Models = None,
     draft_tokens: flags.DraftTokens = None,
     drafter: flags.Drafter = None,
+    second_drafter: flags.SecondDrafter = None,
     max_entries: Annotated[
         int, Option(min=1, max=2**31 - 1, help="Every firm's cap. Raise it only to compare a larger plain k.")
     ] = DEFAULT_MAX_ENTRIES,
@@ -77,7 +78,7 @@ def up(
         store=Store.POSTGRES.value if store_nodes else store,
         store_nodes=store_nodes,
         models=models or (),
-        drafting=Drafting(draft_tokens, drafter),
+        drafting=Drafting(draft_tokens, drafter, second_drafter),
         max_entries=max_entries,
         restore=restore,
     )

@@ -18,6 +18,7 @@ from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session, Transcript
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.drafter.remote import Remote
 from enbanc.store import Store
 from enbanc.store.integrity.inventory import apart
 
@@ -42,6 +43,7 @@ class Intake:
         self._config = config
         self._store = store
         self._drafters: list[Drafter] = []
+        self._second_drafter: Remote | None = None
         """The newest for each tokenizer, newest first."""
         self._links = links
         self._sessions = sessions
@@ -139,6 +141,19 @@ class Intake:
             if self._drafter_for(panel.id, panel.tokenizer) is new:
                 panel.engine.use_drafter(new)
 
+    def use_second_drafter(self, new: Drafter) -> None:
+        assert isinstance(new, Remote), "it always has a process of its own"
+        self._second_drafter = new
+        for panel in self._links.panels.values():
+            self._offer_second_drafter(panel)
+
+    def _offer_second_drafter(self, panel: Panel) -> None:
+        if (drafter := self._second_drafter) and panel.tokenizer.suits(drafter.vocabulary):
+            _log.info("second drafter in use", roster=panel.id, drafter=drafter.fingerprint)
+            panel.engine.use_second_drafter(drafter)
+        elif drafter:
+            _log.warning("the second drafter has another tokenizer, so it is not used", roster=panel.id)
+
     def _drafter_for(self, roster: str, tokenizer: Tokenizer) -> Drafter | None:
         for drafter in self._drafters:
             if tokenizer.suits(drafter.vocabulary):
@@ -162,7 +177,9 @@ class Intake:
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
         draft_tokens, policy = self._config.draft_tokens, self._config.policy
         engine = Engine(roster, drafter, draft_tokens=draft_tokens, policy=policy, pieces=tokenizer.pieces)
-        return Panel(roster, tokenizer, engine, time.monotonic())
+        panel = Panel(roster, tokenizer, engine, time.monotonic())
+        self._offer_second_drafter(panel)
+        return panel
 
 
 def _started(session: Session) -> float:

@@ -51,12 +51,13 @@ class Coordinator:
         credentials: Credentials,
         store: Store,
         drafters: DrafterFolder | None,
+        second_drafters: DrafterFolder | None = None,
     ) -> None:
         self._name = name
         self._config = config
         self._credentials = credentials
         self._store = store
-        self._drafters = drafters
+        self._drafters, self._second_drafters = drafters, second_drafters
         self._work = asyncio.Event()
         self._unsaved = asyncio.Event()
         self._changed = False
@@ -93,6 +94,8 @@ class Coordinator:
                 self._start(job)
             if self._drafters:
                 self._start(self._drafters.watch(self._intake.use_drafter, self._work.set))
+            if self._second_drafters:
+                self._start(self._second_drafters.watch(self._intake.use_second_drafter, self._work.set))
             self._start(repeat(0, self._intake.adopt))
             self._start(repeat(0, self._timekeeper.run))
             self._start(repeat(keeper.SAVE_S, self._timekeeper.save))

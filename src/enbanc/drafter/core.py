@@ -11,8 +11,8 @@ import numpy as np
 
 from enbanc.decoding.arrays import ASK, F64, I64, Batch, Lists, Records
 from enbanc.drafter.guard import Guarded
-from enbanc.drafter.messages import CURVE, HINT, KINDS, SESSION, Brief, Cost, Guesses
-from enbanc.drafter.search import TEXT, Memory, advance, search, spell, take_hints, take_lists
+from enbanc.drafter.messages import CURVE, GUESS, HINT, KINDS, SESSION, Brief, Cost, Guesses
+from enbanc.drafter.search import TEXT, Memory, advance, search, spell, take_hints, take_lists, take_others
 from enbanc.forest.arena import Arena, grown
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
@@ -47,6 +47,7 @@ class Lookahead:
         self._texts: Records = np.zeros(0, TEXT)
         self._seats: dict[int, int] = {}
         """By handle, each session's row. A free row has size 0."""
+        self._handles = np.zeros(0, np.int64)
         self._passes, self._heard, self._answered = 1, 0, 0
         self._price = 0.0
         """The worth that a prefix needed in the last pass."""
@@ -64,7 +65,13 @@ class Lookahead:
                 added = tokens[end : (end := end + more)]
                 advance(self._memory, self._sessions[seat], self._texts[seat], self._trunks.data, added)
             self._sessions[seat] = session
-        take_hints(self._memory, np.frombuffer(brief.hints, HINT), self._passes)
+        if brief.ended or len(self._handles) != len(self._seats):
+            self._handles = np.array(sorted(self._seats), np.int64)
+        take_hints(self._memory, np.frombuffer(brief.hints, HINT), self._handles, self._passes)
+        for guesses, stronger in (brief.weaker, False), (brief.stronger, True):
+            if guesses:
+                known = self._handles, self._vocabulary, self._passes
+                take_others(self._memory, np.frombuffer(guesses, GUESS), stronger, *known)
         if brief.curves:
             self._curves = np.frombuffer(brief.curves, CURVE).copy()
 

@@ -42,7 +42,14 @@ HINT = np.dtype(
 CURVE = np.dtype([("rival", np.float32, RATIOS), ("others", np.float32, RATIOS)])
 """The odds against the drafter's leader: of a rival, by its share of the leader's score; and of all tokens
 that are not listed, by the share of the last one that is."""
-GUESS = np.dtype([("digest", np.int64), ("handle", np.int64), ("entries", np.int64, GUESSES)])
+GUESS = np.dtype(
+    [
+        ("digest", np.int64),
+        ("handle", np.int64),
+        ("entries", np.int64, GUESSES),
+        ("chances", np.float32, GUESSES),
+    ]
+)
 """The drafter's list after a prefix. An entry of 0 is none."""
 
 LENGTH = struct.Struct("<I")
@@ -79,6 +86,10 @@ class Brief(msgspec.Struct, frozen=True, array_like=True):
     hints: bytes = b""
     curves: bytes = b""
     """A `CURVE` for each kind, or none if they are as before."""
+    weaker: bytes = b""
+    """Each `GUESS` of the first drafter, for the second. It follows them until it has made its own."""
+    stronger: bytes = b""
+    """Each of the second, for the first. It follows them in place of its own."""
 
 
 class Guesses(msgspec.Struct, frozen=True, array_like=True):

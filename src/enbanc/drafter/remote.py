@@ -16,6 +16,8 @@ _ROWS = 1 << 18
 """Some seconds of a busy drafter's guesses. Nearly all that are ever used are used within one."""
 _MOST_UNHEARD = 8 << 20
 """The bytes of briefs that may wait for a slow or frozen drafter."""
+_MOST_UNTAKEN = 8
+"""The passes whose guesses may wait to be shown to the other drafter."""
 _GUESSES = msgspec.msgpack.Decoder(Guesses)
 
 
@@ -44,12 +46,14 @@ class Remote:
 
     def __init__(self, hello: Hello, send: Callable[[bytes], None]) -> None:
         self.fingerprint, self.vocabulary, self.context = hello.fingerprint, hello.vocabulary, hello.context
+        self.cost = hello.cost
         self.guessed = 0
         """How many prefixes it has guessed at."""
         self._send, self._sent, self._heard, self._uncounted = send, 0, 0, 0
         self._index, self._entries = Index.empty(_ROWS), np.zeros((_ROWS, GUESSES), np.int64)
         self._ended: deque[tuple[int, int]] = deque()
         """The bytes sent up to each session's end, and its handle. Guesses come until that is heard."""
+        self._untaken: deque[bytes] = deque(maxlen=_MOST_UNTAKEN)
 
     @property
     def owes(self) -> bool:
@@ -74,6 +78,9 @@ class Remote:
         guesses, self._heard = np.frombuffer(answer.guesses, GUESS), answer.heard
         while self._ended and self._ended[0][0] <= self._heard:
             self._entries[self._index.free(self._ended.popleft()[1])] = 0
+            self._untaken.clear()
+        if answer.guesses:
+            self._untaken.append(answer.guesses)
         self.guessed, self._uncounted = self.guessed + len(guesses), self._uncounted + len(guesses)
         _keep(self._index, self._entries, guesses, self.guessed)
 
@@ -81,6 +88,12 @@ class Remote:
         """How many prefixes it has guessed at since the last call."""
         count, self._uncounted = self._uncounted, 0
         return count
+
+    def take_guesses(self) -> bytes:
+        """Its latest guesses since the last call, as it sent them."""
+        guesses = b"".join(self._untaken)
+        self._untaken.clear()
+        return guesses
 
     def lists(self, digests: I64) -> Lists:
         """Its guesses after those prefixes, best first. A list that has not come is empty."""

@@ -23,6 +23,7 @@ _MOST_VISITS = ROWS // 4
 _ROW = np.dtype(
     [
         ("scored", np.int32),  # whether the model has run the prefix, and so has its last token cached
+        ("overruled", np.int32),  # whether the guesses are a stronger drafter's
         ("guesses", np.int32, GUESSES),
         ("chances", np.float32, GUESSES),
         ("hinted", np.int32, GUESSES),
@@ -59,18 +60,46 @@ def _row_for(memory: Memory, digest: int, handle: int, now: int) -> np.void:
     number, new = claim(memory.prefixes, digest, handle, now)
     row: np.void = memory.rows[number]
     if new:
-        row["scored"] = 0
+        row["scored"] = row["overruled"] = 0
         for rank in range(GUESSES):
             row["chances"][rank] = row["hints"][rank] = 0
     return row
 
 
-@lean_kernel
-def take_hints(memory: Memory, hints: Records, now: int) -> None:
+@inline_kernel
+def _is_among(handles: I64, handle: int) -> bool:
+    place = np.searchsorted(handles, handle)
+    return bool(place < len(handles) and handles[place] == handle)
+
+
+@kernel
+def take_hints(memory: Memory, hints: Records, handles: I64, now: int) -> None:
+    """`handles` are the open sessions', in order. Nothing is kept about any other."""
     for hint in hints:
-        row = _row_for(memory, hint["digest"], hint["handle"], now)
-        for rank in range(GUESSES):
-            row["hinted"][rank], row["hints"][rank] = hint["guesses"][rank], hint["chances"][rank]
+        if _is_among(handles, hint["handle"]):
+            row = _row_for(memory, hint["digest"], hint["handle"], now)
+            for rank in range(GUESSES):
+                row["hinted"][rank], row["hints"][rank] = hint["guesses"][rank], hint["chances"][rank]
+
+
+@inline_kernel
+def _follow(row: np.void, guess: np.void, vocabulary: int) -> None:
+    for rank in range(GUESSES):
+        token = entry_token(guess["entries"][rank])
+        row["guesses"][rank], row["chances"][rank] = token, guess["chances"][rank] * (0 <= token < vocabulary)
+
+
+@kernel
+def take_others(
+    memory: Memory, guesses: Records, stronger: bool, handles: I64, vocabulary: int, now: int
+) -> None:
+    """Take in the other drafter's guesses."""
+    for guess in guesses:
+        if guess["chances"][0] > 0 and _is_among(handles, guess["handle"]):
+            row = _row_for(memory, guess["digest"], guess["handle"], now)
+            if stronger or not row["scored"]:
+                row["overruled"] = stronger
+                _follow(row, guess, vocabulary)
 
 
 @lean_kernel
@@ -190,13 +219,12 @@ def take_lists(
         )
         total, odds = 0.0, 1.0
         for rank in range(count):
-            ratio, token = (
-                min(int(RATIOS * scores[rank] / scores[0]), RATIOS - 1),
-                entry_token(guess["entries"][rank]),
-            )
+            ratio = min(int(RATIOS * scores[rank] / scores[0]), RATIOS - 1)
             odds = min(curve["rival"][ratio], odds) if rank else 1.0
-            row["guesses"][rank], row["chances"][rank] = token, odds * (0 <= token < vocabulary)
+            guess["chances"][rank] = odds
             total += odds + (curve["others"][ratio if count == GUESSES else 0] if rank == count - 1 else 0)
         for rank in range(count):
-            row["chances"][rank] /= total
+            guess["chances"][rank] /= total
+        if not row["overruled"]:
+            _follow(row, guess, vocabulary)
     return guesses

@@ -3,7 +3,7 @@
 import numpy as np
 
 from enbanc.drafter.core import Lookahead
-from enbanc.drafter.messages import SESSION, Brief, Cost, Hello
+from enbanc.drafter.messages import GUESS, SESSION, Brief, Cost, Hello
 from enbanc.drafter.remote import Remote
 from enbanc.memory import keep_freed_memory
 from enbanc.models.flat import FlatModel
@@ -14,7 +14,7 @@ def warm() -> None:
     model, cost, session = FlatModel(), Cost(1, 1), np.ones(1, SESSION)
     drafter, session["room"], session["horizon"] = Lookahead(model, cost), 4, 3
     remote = Remote(Hello(model.fingerprint, model.vocabulary, model.context, cost), drafter.follow)
-    remote.tell(Brief(sessions=session.tobytes(), tokens=bytes(4)))
+    remote.tell(Brief(sessions=session.tobytes(), tokens=bytes(4), weaker=bytes(GUESS.itemsize)))
     if work := drafter.next_pass():
         remote.receive(drafter.finish(work, drafter.run(work), 1))
     remote.lists(np.ones(1, np.int64))

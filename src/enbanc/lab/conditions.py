@@ -67,7 +67,7 @@ class Drafter(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     """Each coordinator's drafter. It runs one pass at a time under a server's rule, and never stalls."""
 
     model: Annotated[str, msgspec.Meta(min_length=1)] | None = None
-    """The default of `--drafter`."""
+    """The default of `--drafter`, or of `--second-drafter`."""
     pass_ms: _Amount = 0
     position_us: _Amount = 0
 
@@ -78,6 +78,7 @@ class Conditions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = DEFAULT_CACHE_TOKENS
     """The most tokens that one server may keep for ended sessions and published precedents."""
     drafter: Drafter = Drafter()
+    second_drafter: Drafter = Drafter()
     faults: Any = None
     """A fault schedule may travel in the same file. It is not a condition."""
 
@@ -111,6 +112,7 @@ def _varied(change: Callable[[int, Firm], Firm], **others: Any) -> Callable[[], 
 
 
 _SMALL_DRAFTER = Drafter("trigram", pass_ms=6, position_us=3)
+_LARGE_DRAFTER = Drafter("public", pass_ms=20, position_us=60)
 
 NAMED: dict[str, Callable[[], Conditions]] = {
     "plain": plain,
@@ -125,6 +127,7 @@ NAMED: dict[str, Callable[[], Conditions]] = {
     "small-drafter": lambda: replace(reference(), drafter=_SMALL_DRAFTER),
     "full-drafter": lambda: replace(reference(), drafter=Drafter("public", pass_ms=20, position_us=10)),
     "large-models": _varied(lambda _, firm: replace(firm, position_us=60, servers=4), drafter=_SMALL_DRAFTER),
+    "second-drafter": lambda: replace(NAMED["large-models"](), second_drafter=_LARGE_DRAFTER),
     "two-servers": _varied(lambda _, firm: replace(firm, position_us=60, servers=2), drafter=_SMALL_DRAFTER),
     "long-context": _varied(
         lambda _, firm: replace(

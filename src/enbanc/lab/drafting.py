@@ -22,24 +22,38 @@ class Drafting(msgspec.Struct, frozen=True):
     tokens: int | None = None
     drafter: str | None = None
     """A folder, the name of a bundled drafter, or `none`. By default the directory's own, if it has one."""
+    second_drafter: str | None = None
+    """Likewise, but by default there is none."""
 
     def under(self, conditions: Conditions) -> "Drafting":
-        return replace(self, drafter=self.drafter or conditions.drafter.model)
+        first = self.drafter or conditions.drafter.model
+        second = self.second_drafter or (conditions.second_drafter.model if first != "none" else None)
+        return replace(self, drafter=first, second_drafter=second)
 
 
 def drafter_folder(drafter: str) -> Path:
     return _BUNDLED[drafter]() if drafter in _BUNDLED else Path(drafter).absolute()
 
 
-def choose(home: Home, drafting: Drafting) -> None:
-    """Point `D/drafter` at the chosen drafter until the next start. No drafter is ever deleted."""
-    if drafting.drafter is None or drafting.drafter == "none":
-        return
-    folder, own, link = drafter_folder(drafting.drafter), home.root / _OWN, home.root / _CHOSEN
-    if not folder.is_dir():
+def _existing(drafter: str) -> Path:
+    if not (folder := drafter_folder(drafter)).is_dir():
         raise ClusterError(
             f"the drafter {folder} is neither a folder nor one of: {', '.join(_BUNDLED)}, none"
         )
+    return folder
+
+
+def choose(home: Home, drafting: Drafting) -> None:
+    """Link the directory to the chosen drafters until the next start. No drafter is ever deleted."""
+    home.second_drafter.unlink(missing_ok=True)
+    if drafting.second_drafter and drafting.second_drafter != "none":
+        if drafting.drafter == "none":
+            raise ClusterError("a second drafter checks the first one's guesses, so it needs a first")
+        home.second_drafter.parent.mkdir(exist_ok=True)
+        home.second_drafter.symlink_to(_existing(drafting.second_drafter))
+    if drafting.drafter is None or drafting.drafter == "none":
+        return
+    folder, own, link = _existing(drafting.drafter), home.root / _OWN, home.root / _CHOSEN
     if folder.resolve() == home.drafter.resolve():
         return
     if os.path.lexists(home.drafter):

@@ -50,6 +50,11 @@ class Home:
         return self.root / "drafter"
 
     @property
+    def second_drafter(self) -> Path:
+        """A link, which only a run with a second drafter has."""
+        return self.root / "config" / "second-drafter"
+
+    @property
     def store_settings(self) -> Path:
         """The operator's own, for every store node."""
         return self.root / "store.toml"

@@ -120,7 +120,7 @@ class Layout:
         return config if address.host == HOST else replace(config, behind_proxy=True)
 
     def _coordinator(self, name: str) -> Config:
-        address, drafter = self._addresses[name], self._home.drafter
+        address, drafter, second = self._addresses[name], self._home.drafter, self._home.second_drafter
         config = CoordinatorConfig(
             name=name,
             store=self.store(name),
@@ -131,6 +131,9 @@ class Layout:
             drafter=str(drafter) if drafter.exists() and self._drafting.drafter != "none" else None,
             drafter_pass_ms=self._conditions.drafter.pass_ms,
             drafter_position_us=self._conditions.drafter.position_us,
+            second_drafter=str(second) if second.exists() else None,
+            second_drafter_pass_ms=self._conditions.second_drafter.pass_ms,
+            second_drafter_position_us=self._conditions.second_drafter.position_us,
         )
         depth = self._drafting.tokens
         return config if depth is None else replace(config, draft_tokens=depth)

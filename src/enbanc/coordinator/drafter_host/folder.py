@@ -26,9 +26,9 @@ _log = structlog.get_logger()
 
 
 class DrafterFolder:
-    def __init__(self, name: str, path: Path, pace: Pace) -> None:
-        """`name` is the drafter's in the log. Raises ModelError."""
-        self._name, self._path, self._pace = name, path, pace
+    def __init__(self, name: str, path: Path, pace: Pace, apart: bool = False) -> None:
+        """`name` is the drafter's in the log. If `apart`, it is never called in line. Raises ModelError."""
+        self._name, self._path, self._pace, self._apart = name, path, pace, apart
         self._running: dict[asyncio.Task[None], DrafterProcess] = {}
         self._restart_at, self._rest_s = math.inf, 0.0
         self._is_dead = False
@@ -58,7 +58,7 @@ class DrafterFolder:
     def _load(self) -> Model | DrafterProcess:
         """A table costs little to open, so it is measured here. Anything else could hold up the sessions."""
         self._tried = self._files()
-        if is_table(self._path):
+        if not self._apart and is_table(self._path):
             model = paced(load_drafter(self._path), self._pace)
             if is_cheap(measure(model)):
                 return model
@@ -95,7 +95,7 @@ class DrafterFolder:
             reason = await process.run(on_guesses)
         except Exception as error:
             reason = describe(error)
-        _log.error("the drafter's process will be started again", reason=reason)
+        _log.error("the drafter's process will be started again", drafter=self._name, reason=reason)
         self._is_dead = True
         self._rest(time.monotonic() - began)
 

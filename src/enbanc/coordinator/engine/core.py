@@ -32,6 +32,7 @@ from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.events import Reading
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
+from enbanc.drafter.remote import Remote
 from enbanc.forest.work import Tagged
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Cover, Load
@@ -50,6 +51,8 @@ COUNTERS = (
     "stale",
     "follow_ups",
     "drafter_positions",
+    "second_drafter_positions",
+    "second_drafted",
     "parked",
     "space_waits",
     "alarms",
@@ -156,6 +159,10 @@ class Engine:
         """Draft with this model from now on. Open sessions carry on."""
         fits = drafter is not None and drafter.vocabulary.size == self._roster.vocabulary.size
         self._drafts.use(drafter if fits else None)
+
+    def use_second_drafter(self, drafter: Remote) -> None:
+        """Have this one check the drafter's guesses from now on."""
+        self._drafts.use_second(drafter if drafter.vocabulary.size == self._roster.vocabulary.size else None)
 
     def open(
         self,

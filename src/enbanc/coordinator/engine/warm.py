@@ -20,7 +20,7 @@ from enbanc.memory import keep_freed_memory
 from enbanc.models.flat import FlatModel
 
 
-def warm() -> None:
+def warm(second_drafter: bool = False) -> None:
     keep_freed_memory()
     charging.warm()
     model = FlatModel()
@@ -29,6 +29,8 @@ def warm() -> None:
     drafters: list[Drafter] = [model, remote]
     for policy, drafter in itertools.product(POLICIES, drafters):
         engine = Engine(roster, drafter, policy=policy)
+        if second_drafter:
+            engine.use_second_drafter(remote)
         remote.receive(msgspec.msgpack.encode(Guesses(0, np.ones(1, GUESS).tobytes())))
         engine.attach(0, 0, 0, max_entries=64, audits=False)
         engine.limit(0, 1000)

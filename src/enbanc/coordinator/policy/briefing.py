@@ -13,16 +13,19 @@ from enbanc.jit import kernel, lean_kernel
 
 @kernel
 def changed_sessions(
-    nodes: Nodes, trunks: Trunks, shapes: Records, told: Records, context: int
+    nodes: Nodes, trunks: Trunks, shapes: Records, told: Records, context: int, longest: int
 ) -> tuple[Records, I32]:
-    """The sessions that differ from `told`, which is brought up to date, and their new tokens."""
+    """The sessions that differ from `told`, which is brought up to date, and their new tokens.
+
+    One that is new to `told` is left out if its text has over `longest` tokens.
+    """
     sessions, count, end = np.empty(len(told), SESSION), 0, 0
     tokens = np.empty(np.maximum(trunks.size[: len(told)] - told["size"], 0).sum(), np.int32)
     for slot in np.flatnonzero(trunks.size):
         session, shape, size = told[slot], shapes[slot], trunks.size[slot]
         horizon = min(shape["horizon"], context + 1) if shape["longest_run"] else 0
         same = (session["size"], session["bar"], session["horizon"]) == (size, shape["bar"], horizon)
-        if same or not (horizon or session["size"]):
+        if same or not (session["size"] or (horizon and size <= longest)):
             continue
         for at in range(trunks.start[slot] + session["size"], trunks.start[slot] + size):
             tokens[end], end = trunks.tokens[at], end + 1
@@ -38,16 +41,16 @@ def changed_sessions(
 
 
 @kernel
-def new_hints(nodes: Nodes, evidence: Evidence, odds: Odds, told: Records) -> Records:
+def new_hints(nodes: Nodes, trunks: Trunks, evidence: Evidence, odds: Odds, shapes: Records) -> Records:
     """The chances that firms' answers or a copy have changed since they were last told."""
     hints, count = np.empty(len(nodes.size), HINT), 0
     for node in np.flatnonzero(nodes.size):
-        belief, session = evidence.beliefs[node], told[nodes.slot[node]]
-        if belief["untold"] and belief["born"] == nodes.born[node] and session["size"]:
+        belief, slot = evidence.beliefs[node], nodes.slot[node]
+        if belief["untold"] and belief["born"] == nodes.born[node] and shapes[slot]["longest_run"]:
             if belief["stale"] and nodes.verdict[node] < 0:
                 weigh(evidence, odds, int(node), False)
             hint, belief["untold"], count = hints[count], 0, count + 1
-            hint["digest"], hint["handle"] = belief["digest"], session["handle"]
+            hint["digest"], hint["handle"] = belief["digest"], trunks.handle[slot]
             for rank in range(GUESSES):
                 hint["guesses"][rank], hint["chances"][rank] = (
                     belief["guesses"][rank],

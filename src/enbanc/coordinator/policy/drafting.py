@@ -1,12 +1,14 @@
 """All that a policy needs for drafting: the drafter, what is known of each node, and each tree's shape."""
 
 import math
+import sys
 from collections import Counter
 
 import numpy as np
 
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guesses, new_hints, unguessed
+from enbanc.coordinator.policy.checking import Checker
 from enbanc.coordinator.policy.copying import Indexes
 from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses, widened
 from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, survey
@@ -37,6 +39,7 @@ class Drafts:
     def __init__(self, trees: DraftTrees, counters: Counter[str], draft_tokens: int, tuning: Tuning) -> None:
         self._trees, self._counters, self._draft_tokens, self._tuning = trees, counters, draft_tokens, tuning
         self._drafter: Guarded | Remote | None = None
+        self._checker: Checker | None = None
         self._told: Records = np.zeros(0, SESSION)
         """For each slot, what a remote drafter was last told; size 0 if it does not know the session."""
         self._told_at, self._guessed = -math.inf, 0
@@ -64,6 +67,12 @@ class Drafts:
         self._known.beliefs["untold"] = self._known.beliefs["missing"] < 1
         self._has_changed = self._has_grown = True
 
+    def use_second(self, drafter: Remote | None) -> None:
+        if self._checker:
+            for slot in range(len(self.shapes)):
+                self._checker.forget(slot)
+        self._checker = Checker(drafter, self._trees, self._counters, self._tuning) if drafter else None
+
     def admit(self, slot: int) -> None:
         self.shapes = grown(self.shapes, len(self._trees.trunks.size))
         self.shapes[slot], self._told = 0, grown(self._told, len(self.shapes))
@@ -73,6 +82,8 @@ class Drafts:
 
     def release(self, slot: int) -> None:
         self._forget(slot)
+        if self._checker:
+            self._checker.forget(slot)
         self._indexes.renew(slot, self._trees.trunks.tokens[:0])
         self._texts.renew(slot, 0)
 
@@ -96,6 +107,8 @@ class Drafts:
     def learn(self, decided: I64) -> None:
         drafted, accepted = learn(self._evidence, self._odds, decided, self._trees.nodes.verdict[decided])
         self._counters.update(drafted=drafted, accepted=accepted)
+        if self._checker:
+            self._checker.learn(self._evidence, decided)
 
     def has_news(self) -> bool:
         """Whether guesses have come since the last call that the trees were waiting for."""
@@ -106,34 +119,45 @@ class Drafts:
         self._counters["drafter_positions"] += remote.take_count()
         waiting = unguessed(nodes, self._evidence)
         found = fold_late_guesses(self._evidence, waiting, remote.lists(nodes.digest[waiting]))
-        self._has_changed |= found
+        self._has_changed |= found or self._checker is not None
         return found
 
     @property
     def report_at(self) -> float:
         """When `report` may next have something to tell."""
-        remote = self._drafter
-        has_news = isinstance(remote, Remote) and self._has_changed and remote.listens and len(self._told)
+        listens = self._drafter.listens if isinstance(self._drafter, Remote) else self._checker is not None
+        has_news = listens and self._has_changed and len(self._told)
         return self._told_at + _BRIEF_EVERY_S if has_news else math.inf
 
     def report(self, now: float) -> None:
-        """Tell a drafter that works by itself what has changed."""
-        remote = self._drafter
-        if now < self.report_at or not isinstance(remote, Remote):
+        """Tell the drafters that work by themselves what has changed."""
+        if now < self.report_at:
             return
-        nodes, trunks = self._trees.nodes, self._trees.trunks
-        sessions, tokens = changed_sessions(nodes, trunks, self.shapes, self._told, remote.context)
-        hints = new_hints(nodes, self._evidence, self._odds, self._told)
-        if len(sessions) or len(hints):
-            drawn = curves(self._odds).tobytes() if self._has_grown else b""
-            remote.tell(Brief([], sessions.tobytes(), tokens.tobytes(), hints.tobytes(), drawn))
+        first, checker, nodes, trunks = self._drafter, self._checker, self._trees.nodes, self._trees.trunks
+        hints, drafted = new_hints(nodes, trunks, self._evidence, self._odds, self.shapes).tobytes(), b""
+        has_told = bool(hints)
+        if isinstance(first, Remote):
+            limits = first.context, sys.maxsize
+            sessions, tokens = changed_sessions(nodes, trunks, self.shapes, self._told, *limits)
+            drafted, checked = (first.take_guesses(), checker.corrections()) if checker else (b"", b"")
+            if has_told := bool(len(sessions) or hints or checked):
+                drawn = self._curves(second=False)
+                first.tell(Brief([], sessions.tobytes(), tokens.tobytes(), hints, drawn, stronger=checked))
+        if checker:
+            checker.report(self.shapes, hints, self._curves(second=True), drafted)
+        if has_told:
             self._told_at, self._has_grown = now, False
         self._has_changed = False
+
+    def _curves(self, second: bool) -> bytes:
+        return curves(self._odds, second).tobytes() if self._has_grown else b""
 
     def grow(self) -> None:
         """Drop the drafts that have become unlikely, and add all that reach their bars."""
         trees, odds, shapes = self._trees, self._odds, self.shapes
         self._limit_runs()
+        if self._checker:
+            self._checker.fold(self._evidence, np.flatnonzero(trees.nodes.size))
         drops, shoots, tips = survey(
             trees.nodes, trees.trunks, self._evidence, odds, shapes, self._tuning.keep
         )
@@ -142,6 +166,9 @@ class Drafts:
         tips = tips[np.argsort(trees.nodes.slot[tips], kind="stable")]
         while len(tips):
             lists = self._guesses(tips, GUESSES)
+            if self._checker:
+                take_guesses(trees.nodes, trees.trunks, self._evidence, tips, lists)
+                self._checker.fold(self._evidence, tips)
             shoots = extend(
                 trees.nodes, trees.trunks, self._evidence, odds, shapes, tips, lists, self._indexes.search
             )

@@ -35,7 +35,7 @@ BELIEF = np.dtype(
         ("digest", np.int64),
         ("key", np.int64),  # of the noise at the node's position
         ("heat", np.int32),
-        ("kind", np.int32),  # of sampling
+        ("kind", np.int32),  # of sampling; plus KINDS once a second drafter has had a say
         ("missing", np.float32),  # the share of the weight that has yet to answer
         ("earlier", np.float32),  # what that was when the EARLIER scores were kept
         ("weighings", np.int32),  # how many moments those were drawn from
@@ -98,7 +98,7 @@ def belief_of(nodes: Nodes, trunks: Trunks, evidence: Evidence, node: int) -> np
 
 
 @inline_kernel
-def _score(belief: np.void, entry: int) -> float:
+def noisy_score(belief: np.void, entry: int) -> float:
     return float(entry_mass(entry) / WHOLE * boost(belief["key"], entry_token(entry), belief["heat"]))
 
 
@@ -110,7 +110,7 @@ def fold_guesses(evidence: Evidence, node: int, lists: Lists, index: int) -> boo
         return False
     best, belief["stale"] = 0.0, 1
     for entry in lists.entries[lists.ends[index] : lists.ends[index + 1]]:
-        score = _score(belief, entry)
+        score = noisy_score(belief, entry)
         credit(evidence.tokens, evidence.scores, node, entry_token(entry), np.float32(score), np.float32(0))
         if score > best:
             best, belief["guess"] = score, entry_token(entry)
@@ -180,7 +180,7 @@ def fold_answer(
             for at in range(np.uint64(ends[index]), np.uint64(ends[index + 1])):
                 due, entry = spare[np.uint64(count)], entries[at]
                 due["node"], due["token"] = scored[index], entry_token(entry)
-                due["score"], count = share * _score(belief, entry), count + 1
+                due["score"], count = share * noisy_score(belief, entry), count + 1
     stride = (count + _STREAMS - 1) // _STREAMS
     for start in range(stride):
         for at in range(start, count, stride):

@@ -9,6 +9,7 @@ Two steps, each a table of running figures that holds no text:
 
 There is a table for each kind of sampling and each share of the weight that is missing. So a drafter that is
 better than half of the firms is trusted over them, and a poor one is ignored as soon as any has answered.
+Nodes that a second drafter has checked have tables of their own.
 """
 
 from typing import NamedTuple
@@ -54,7 +55,7 @@ class Odds(NamedTuple):
 
 def new_odds() -> Odds:
     """Before any verdict, the drafter counts for little once most of the weight has answered."""
-    tables = np.zeros((KINDS, _BANDS), _TABLE)
+    tables = np.zeros((2 * KINDS, _BANDS), _TABLE)
     missing = np.minimum(2 ** ((0.5 - np.arange(_BANDS)) / 2), 1)[:, None]
     degrees = np.linspace(-1, 1, _DEGREES)
     tables["correction"], tables["error"] = missing**2 * degrees * abs(degrees), 0.2 * np.sqrt(missing)
@@ -77,11 +78,11 @@ def _distance(lead: float, error: float) -> int:
 
 
 @kernel
-def curves(odds: Odds) -> Records:
-    """The odds that `weigh` gives before any firm has answered, as the drafter's process needs them."""
+def curves(odds: Odds, second: bool) -> Records:
+    """The odds that `weigh` gives before any firm has answered, for the first drafter or the second."""
     drawn = np.empty(KINDS, CURVE)
     for kind in range(KINDS):
-        table = _table(odds, kind, 1.0)
+        table = _table(odds, kind + KINDS * second, 1.0)
         for step in range(RATIOS):
             ratio = (step + 0.5) / RATIOS
             lead = (1 - ratio) * max(1 + table["correction"][_SIDE], 1e-3)

@@ -4,8 +4,10 @@ from collections.abc import Callable
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.drafter.core import Lookahead, Pass
-from enbanc.drafter.messages import Cost
+from enbanc.drafter.messages import Hello
 from enbanc.drafter.pace import Cached, Pace
+from enbanc.drafter.remote import Remote
+from enbanc.drafter.timing import measure
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
@@ -34,16 +36,22 @@ class Timed(Model):
 
 
 class DrafterNode:
+    """The process, with the coordinator's end of its socket."""
+
     def __init__(
         self,
         time: Timeline,
         model: Timed,
-        cost: Cost,
         between_passes_s: float,
         tuning: Tuning,
-        answer: Callable[[bytes], None],
+        wake: Callable[[float], None],
     ) -> None:
-        self._time, self._model, self._between_passes_s, self._answer = time, model, between_passes_s, answer
+        self._time, self._model, self._between_passes_s, self._wake = time, model, between_passes_s, wake
+        cost = measure(model, lambda: model.spent_s)
+        self.unsent, self._answers = list[bytes](), list[bytes]()
+        self.remote = Remote(
+            Hello(model.fingerprint, model.vocabulary, model.context, cost), self.unsent.append
+        )
         self._drafter = Lookahead(model, cost, tuning)
         self._briefs: list[bytes] = []
         self._passing = False
@@ -52,6 +60,17 @@ class DrafterNode:
         self._briefs.append(payload)
         if not self._passing:
             self._begin()
+
+    def deliver(self) -> int:
+        """Have `remote` read the answers that have come. Returns how many."""
+        answers, self._answers = self._answers, []
+        for payload in answers:
+            self.remote.receive(payload)
+        return len(answers)
+
+    def _answer(self, payload: bytes) -> None:
+        self._answers.append(payload)
+        self._wake(self._time.now)
 
     def _begin(self) -> None:
         for payload in self._briefs:

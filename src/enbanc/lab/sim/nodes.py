@@ -8,9 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from enbanc.coordinator.engine import Decided, Engine
-from enbanc.drafter.messages import Hello
-from enbanc.drafter.remote import Remote
-from enbanc.drafter.timing import is_cheap, measure
+from enbanc.drafter.timing import is_cheap
 from enbanc.forest.trees import NONE
 from enbanc.lab.conditions import Firm
 from enbanc.lab.links.shaping import Cap
@@ -85,7 +83,7 @@ class Coordinator:
         time: Timeline,
         number: int,
         engine: Engine,
-        drafter: Timed,
+        drafters: list[Timed],
         tuning: Tuning,
         costs: Costs,
         commit: Callable[[Decided], None],
@@ -95,12 +93,14 @@ class Coordinator:
         self._time, self._costs, self._commit = time, costs, commit
         self._inbox: list[tuple[int, bytes]] = []
         self._free_at, self._wake_at = 0.0, math.inf
-        self._drafter, self._guesses, self._briefs = drafter, list[bytes](), list[bytes]()
-        cost = measure(drafter, lambda: drafter.spent_s)
-        hello = Hello(drafter.fingerprint, drafter.vocabulary, drafter.context, cost)
-        self._remote = Remote(hello, self._briefs.append)
-        self._process = DrafterNode(time, drafter, cost, costs.between_drafts, tuning, self._hear_drafter)
-        engine.use_drafter(drafter if is_cheap(cost) else self._remote)
+        self._drafter = drafters[0]
+        self._processes = [
+            DrafterNode(time, each, costs.between_drafts, tuning, self.wake) for each in drafters
+        ]
+        first, *others = (process.remote for process in self._processes)
+        engine.use_drafter(self._drafter if is_cheap(first.cost) else first)
+        for second in others:
+            engine.use_second_drafter(second)
 
     def hear(self, link: int, payload: bytes) -> None:
         self._inbox.append((link, payload))
@@ -115,10 +115,6 @@ class Coordinator:
             self._wake_at = when
             self._time.at(when, self._turn, when)
 
-    def _hear_drafter(self, payload: bytes) -> None:
-        self._guesses.append(payload)
-        self.wake(self._time.now)
-
     def _turn(self, due: float) -> None:
         if due != self._wake_at:
             return
@@ -128,10 +124,7 @@ class Coordinator:
             self.engine.receive(link, payload, now)
         now += len(self._inbox) * costs.answer + (counters["lists"] - before[0]) * costs.list
         self._inbox.clear()
-        for payload in self._guesses:
-            self._remote.receive(payload)
-        now += len(self._guesses) * costs.answer
-        self._guesses.clear()
+        now += sum(process.deliver() for process in self._processes) * costs.answer
         drafted_s, step = self._drafter.spent_s, self.engine.step(now)
         now += costs.step + self._drafter.spent_s - drafted_s
         now += (counters["tokens"] - before[1]) * costs.proof
@@ -140,10 +133,11 @@ class Coordinator:
             now += costs.send
             server = self.servers[link]
             self._time.at(now, server.down.send, len(payload), server.hear, self.number, payload)
-        for payload in self._briefs:
-            now += costs.brief
-            self._time.at(now, self._process.hear, payload)
-        self._briefs.clear()
+        for process in self._processes:
+            for payload in process.unsent:
+                now += costs.brief
+                self._time.at(now, process.hear, payload)
+            process.unsent.clear()
         for decided in step.decided:
             self._time.at(now + costs.commit, self._commit, decided)
         self.busy_s += now - self._time.now

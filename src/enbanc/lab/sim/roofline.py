@@ -40,7 +40,7 @@ def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: fl
     conditions, servers = scenario.conditions, min(scenario.conditions.servers(scenario.servers_per_firm))
     firms = conditions.firms
     scores = np.where(codes > 0, (1024 + (codes & 1023)) * 2.0 ** (codes >> 10), 0)
-    parts = scores[:-1] * np.array([firm.weight for firm in firms])[:, None, None]
+    parts = scores[: len(firms)] * np.array([firm.weight for firm in firms])[:, None, None]
     blend = parts.sum(axis=0)
     written = blend.argmax(axis=1)
     changed = np.array([np.mean((blend - part).argmax(axis=1) != written) for part in parts])
@@ -52,9 +52,8 @@ def roofline(scenario: Scenario, codes: U16, lanes: int, read: float, length: fl
     upload_s = len(firms) * scenario.costs.list_bytes * 8e-6 / (conditions.ingress_mbit_s or math.inf)
 
     options = []
-    for (tokens, nodes), copies in itertools.product(
-        _trees(_chances(scores[-1], written)), range(min(servers, 2))
-    ):
+    trees = [tree for drafted in scores[len(firms) :] for tree in _trees(_chances(drafted, written))]
+    for (tokens, nodes), copies in itertools.product(trees, range(min(servers, 2))):
         work_s = lanes / servers * token_s * (nodes + read * tokens)
         copies_s = lanes / servers * token_s * copies * (1 + read) * tokens
         for groups in range(1, min(lanes, 2) + 1):

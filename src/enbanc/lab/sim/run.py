@@ -48,6 +48,7 @@ class Trial:
     lanes: int | None
     drafter: Path
     scenario: Scenario
+    second_drafter: Path | None = None
 
 
 @dataclass(frozen=True)
@@ -59,12 +60,10 @@ class Outcome:
 
 
 def recording(trial: Trial) -> U16:
-    """The stand-ins' and the drafter's scores for the workload's kind of request, kept in the cache."""
+    """The firms' scores for such requests, any second drafter's and the drafter's, kept in the cache."""
     weights = [firm.weight for firm in trial.scenario.conditions.firms]
-    firms, drafter = (
-        [load_model(each) for each in build_standins(len(weights)).firms],
-        load_drafter(trial.drafter),
-    )
+    firms = [load_model(each) for each in build_standins(len(weights)).firms]
+    drafters = [load_drafter(each) for each in (trial.second_drafter, trial.drafter) if each]
     workload, rng = builtin.generate(trial.workload, 0, precedents(), _OPENINGS), random.Random(0)
     openings = []
     for lane in range(_OPENINGS):
@@ -72,10 +71,10 @@ def recording(trial: Trial) -> U16:
         sampling = {name: body[name] for name in ("temperature", "top_p") if name in body}
         settings = Settings(seed=rng.randint(0, MAX_SEED), **sampling)
         openings.append(Opening(standin_tokenizer().encode(body["prompt"]), settings))
-    named = repr((weights, [model.fingerprint for model in (*firms, drafter)], openings))
+    named = repr((weights, [model.fingerprint for model in (*firms, *drafters)], openings))
 
     def build(folder: Path) -> None:
-        np.save(folder / "codes.npy", record(firms, weights, drafter, openings, _TOKENS))
+        np.save(folder / "codes.npy", record(firms, weights, drafters, openings, _TOKENS))
 
     folder = build_once(cache_home() / "recordings" / hashlib.sha256(named.encode()).hexdigest()[:16], build)
     return np.asarray(np.load(folder / "codes.npy"))

@@ -39,10 +39,14 @@ def _spread(lists: Lists, index: int, ask: np.void, scores: F64) -> None:
 
 @kernel
 def _keep(scores: F64, weights: F64, codes: U16) -> None:
-    """`scores` has a row for each firm and then the drafter's, and a column for each token listed."""
-    blend = (scores[:-1] * weights.reshape(-1, 1)).sum(axis=0)
+    """`scores` has a row for each firm and then each drafter, and a column for each token listed."""
+    blend = (scores[: len(weights)] * weights.reshape(-1, 1)).sum(axis=0)
     kept = list(np.argsort(-blend)[:_FROM_BLEND])
-    kept += [at for at in np.argsort(-scores[-1])[:_FROM_DRAFTER] if at not in kept]
+    guessed = [np.argsort(-row) for row in scores[len(weights) :]]
+    for rank in range(min(_FROM_DRAFTER, len(blend))):
+        for order in guessed:
+            if order[rank] not in kept and len(kept) < CANDIDATES:
+                kept.append(order[rank])
     whole = 1.01 * scores.sum(axis=1).max()
     for place, at in enumerate(kept):
         for model in range(len(scores)):
@@ -50,13 +54,17 @@ def _keep(scores: F64, weights: F64, codes: U16) -> None:
 
 
 def record(
-    firms: Sequence[Model], weights: Sequence[float], drafter: Model, openings: Sequence[Opening], length: int
+    firms: Sequence[Model],
+    weights: Sequence[float],
+    drafters: Sequence[Model],
+    openings: Sequence[Opening],
+    length: int,
 ) -> U16:
     """Write `length` tokens after each opening. Returns codes by model, position and candidate.
 
-    The drafter is the last model, and candidate 0 is the token written.
+    The drafters are the last models, and candidate 0 is the token written.
     """
-    size, shares = drafter.vocabulary.size, np.array(weights, np.float64)
+    size, shares = firms[0].vocabulary.size, np.array(weights, np.float64)
     tokens = np.concatenate([[*opening.prompt, *[0] * length] for opening in openings]).astype(np.int32)
     asks, start = np.zeros(len(openings), ASK), 0
     for handle, (ask, (prompt, settings)) in enumerate(zip(asks, openings, strict=True)):
@@ -65,12 +73,13 @@ def record(
         ask["k"], ask["reach"], ask["top_p"] = FIRST_LIST, REACH, rule.top_p
         ask["key"], ask["heat"] = rule.key, rule.heat
         start += len(prompt) + length
-    codes = np.zeros((len(openings), length, len(firms) + 1, CANDIDATES), np.uint16)
-    scores = np.zeros((len(firms) + 1, size))
+    codes = np.zeros((len(openings), length, len(firms) + len(drafters), CANDIDATES), np.uint16)
+    scores = np.zeros((len(firms) + len(drafters), size))
     for position in range(length):
         guesses = asks.copy()
         guesses["k"], guesses["reach"] = _FROM_DRAFTER, 0
-        heard = [*(firm.score(Batch(tokens, asks)) for firm in firms), drafter.score(Batch(tokens, guesses))]
+        heard = [firm.score(Batch(tokens, asks)) for firm in firms]
+        heard += [drafter.score(Batch(tokens, guesses)) for drafter in drafters]
         for index, ask in enumerate(asks):
             for row, lists in zip(scores, heard, strict=True):
                 _spread(lists, index, ask, row)
@@ -78,11 +87,13 @@ def record(
                 [lists.entries[lists.ends[index] : lists.ends[index + 1]] for lists in heard]
             )
             listed = np.unique(entries >> 16)
-            tokens[ask["trunk"] + ask["trunk_size"]] = listed[np.argmax(shares @ scores[:-1, listed])]
+            tokens[ask["trunk"] + ask["trunk_size"]] = listed[
+                np.argmax(shares @ scores[: len(firms), listed])
+            ]
             _keep(np.ascontiguousarray(scores[:, listed]), shares, codes[index, position])
             scores[:, listed] = 0
         asks["trunk_size"] += 1
-    return np.ascontiguousarray(codes.reshape(-1, len(firms) + 1, CANDIDATES).transpose(1, 0, 2))
+    return np.ascontiguousarray(codes.reshape(-1, len(scores), CANDIDATES).transpose(1, 0, 2))
 
 
 @kernel

@@ -73,6 +73,16 @@ class _Playing:
     output: list[int]
 
 
+def _drafters(scenario: Scenario, codes: U16) -> list[Timed]:
+    """One coordinator's: the first, and the second if the recording has one."""
+    conditions = scenario.conditions
+    recorded = codes[len(conditions.firms) :][::-1]
+    return [
+        Timed(Replay("drafter", scores), Pace(timed.pass_ms, timed.position_us), scenario.costs.drafted)
+        for scores, timed in zip(recorded, (conditions.drafter, conditions.second_drafter), strict=False)
+    ]
+
+
 class World:
     def __init__(self, scenario: Scenario, codes: U16, tokenizer: Tokenizer) -> None:
         self.time = time = Timeline()
@@ -81,12 +91,12 @@ class World:
         models = [Replay(firm_name(index), codes[index]) for index in range(len(firms))]
         members = (Member(m.fingerprint, f.weight, m.fingerprint) for m, f in zip(models, firms, strict=True))
         roster = Roster(tuple(members), Replay.vocabulary, Replay.context)
-        drafter, timed = Replay("drafter", codes[-1]), scenario.conditions.drafter
-        timed_drafter = partial(Timed, drafter, Pace(timed.pass_ms, timed.position_us), costs.drafted)
         tuning = replace(scenario.tuning, longest_match=0)  # A recording's tokens are not the text's.
         engine = partial(Engine, draft_tokens=scenario.draft_tokens, policy=scenario.policy, tuning=tuning)
         self.coordinators = [
-            Coordinator(time, number, engine(roster, None), timed_drafter(), tuning, costs, self._commit)
+            Coordinator(
+                time, number, engine(roster, None), _drafters(scenario, codes), tuning, costs, self._commit
+            )
             for number in range(scenario.coordinators)
         ]
         self.servers: list[Server] = []
