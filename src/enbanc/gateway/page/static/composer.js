@@ -76,6 +76,7 @@ export class Composer {
     this.#fields.precedent.onbeforeinput = ({ target: { value, selectionStart, selectionEnd } }) => {
       if (!(value.slice(0, selectionStart) + value.slice(selectionEnd)).trim()) this.#fields.remarks.value = "";
     };
+    this.#fields.precedent.oninput = () => this.#fold(false);
     this.#form.oninput = () => this.#changed();
     this.#form.onsubmit = ({ submitter }) => this.#submit(Number(submitter?.value || 1));
     this.#form.onkeydown = (event) => {
@@ -134,6 +135,7 @@ export class Composer {
     this.#form.hidden = true;
     this.#prefill.leave();
     this.#form.reset();
+    this.#fold();
     this.#masking.clear();
   }
 
@@ -224,9 +226,12 @@ export class Composer {
     this.#reviewPrefill();
   }
 
+  /** A long text keeps its count of words when it is unfolded, since she may have been told to cut some. */
   #fold(folded = this.#fields.precedent.value.length > FOLDED) {
-    const text = folded ? this.#fields.precedent.value : "";
-    [this.#fields.precedent.hidden, byId("folded").hidden] = [folded, !folded];
+    const text = this.#fields.precedent.value;
+    this.#fields.precedent.hidden = folded;
+    byId("folded").hidden = text.length <= FOLDED;
+    byId("folded-start").hidden = byId("unfold").hidden = !folded;
     byId("folded-start").textContent = text.slice(0, 400).toWellFormed();
     byId("folded-words").textContent = counted(countWords(text), "word");
   }
