@@ -91,7 +91,7 @@ async def test_pages_have_no_gap_and_no_repeat(rig: Rig, query: str) -> None:
     ],
 )
 def test_a_match_shows_the_text_as_it_was_written(text: str, query: str, match: Match | None) -> None:
-    assert first_match(text, query_words(query)) == match
+    assert first_match([text], query_words(query)) == match
 
 
 @pytest.mark.parametrize("indexed", [False, True])
@@ -167,3 +167,11 @@ async def test_a_matter_is_found_by_the_label_that_started_it(rig: Rig, query: s
 async def test_the_longest_search_is_answered_in_any_script(rig: Rig, letter: str) -> None:
     assert (await rig.user.get("/v1/sessions", q=letter * 1000, matter=letter * 200))["data"] == []
     assert (await rig.user.get("/v1/sessions", 400, q=letter * 1001))["error"]["param"] == "q"
+
+
+async def test_a_phrase_in_the_contract_beats_one_of_its_words_in_the_clause(rig: Rig) -> None:
+    contract = "Neither is liable for an Act of God. Fees are due.\n\n"
+    await rig.user.create(f"{contract}Fees thereof", clause_start=len(contract))
+    for query, text, after in (("act of god", "Act of God", ". Fees"), ("fees", "Fees", " there")):
+        [found] = (await rig.user.get("/v1/sessions", q=query))["data"]
+        assert (found["match"]["text"], found["match"]["after"][:6]) == (text, after)

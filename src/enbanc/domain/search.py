@@ -1,7 +1,10 @@
 """What a search means: which spellings count as the same, and where a text matches."""
 
+import functools
+import itertools
 import re
 import unicodedata
+from collections.abc import Sequence
 
 import msgspec
 
@@ -61,12 +64,12 @@ def distinct_words(text: str) -> str:
     return " ".join(dict.fromkeys(fold(text).split()))
 
 
-def first_match(text: str, words: list[str]) -> Match | None:
-    """Where `text` first holds `words` as a phrase, or else the longest. A word's start is preferred."""
-    folded, each = fold(text), [re.escape(word) for word in sorted(words, key=len, reverse=True)]
-    wanted = [r"\W{1,8}+".join(map(re.escape, words)), *each]
-    for pattern in [rf"(?<!\w){one}" for one in wanted] + wanted:
-        if found := re.search(pattern, folded):
+def first_match(texts: Sequence[str], words: list[str]) -> Match | None:
+    """Where `texts` first hold `words` as a phrase, or else the longest. A word's start is preferred."""
+    each = [re.escape(word) for word in sorted(words, key=len, reverse=True)]
+    wanted, folding = [r"\W{1,8}+".join(map(re.escape, words)), *each], functools.cache(fold)
+    for pattern, text in itertools.product([rf"(?<!\w){one}" for one in wanted] + wanted, texts):
+        if found := re.search(pattern, folding(text)):
             start, stop = _unfolded(text, found.start()), _unfolded(text, found.end())
             stop = max(stop, start + 1)  # the word may be part of what one character folds to
             return Match(

@@ -2,12 +2,14 @@
 
 import re
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import docx
 import pytest
 from playwright.async_api import Page, expect
 
 from enbanc.domain.events import Reading
+from enbanc.gateway.routes import native
 from enbanc.wire.feed import Cancel, Nudge, Queued
 from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, hold, press, previewed, sign_in
 from tests.gateway.page.test_instructions import serve_chat
@@ -137,3 +139,20 @@ async def test_one_cut_leaves_room_for_her_words_and_the_draft(page: Page, rig: 
     await page.locator("[name=precedent]").fill(CONTRACT.rsplit(maxsplit=cut)[0])
     await page.get_by_label("Opening words").fill("The Licensee shall pay the fees, and " * 10)
     assert (await rig.store.sessions.get(await press(page, "Start drafting"))).settings.max_tokens == 1280
+
+
+async def test_a_slow_draft_says_why_once_it_has_ended(
+    page: Page, rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    slow, quick = await rig.user.create(max_tokens=1), await rig.user.create("Quick words")
+    reason = "This draft took 41 s. Of that, 33 s went on waiting for <b>firm-01."
+    monkeypatch.setattr(native.timings, "slow_reason", AsyncMock(return_value=reason))
+    await sign_in(page, f"{rig.url}/#/draft/{slow}", rig.user.key)
+    await expect(page.locator("#draft-state")).to_have_text("Writing")
+    await rig.puppet.commit(slow, [500])
+    await expect(said := page.locator("#slow-reason:visible")).to_have_text(reason)
+    await page.reload()
+    await expect(said).to_have_text(reason)
+    await page.goto(f"{rig.url}/#/draft/{quick}")
+    await expect(page.locator("#opening")).to_have_text("Quick words")
+    await expect(said).to_have_count(0)

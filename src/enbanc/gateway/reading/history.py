@@ -130,7 +130,7 @@ def _hit(session: Session, text: str, words: list[str]) -> list[tuple[Session, M
     if not all(word in folded for word in words):
         return []
     own = text if session.messages else text[session.clause_start :]
-    return [(session, first_match(own, words) or first_match(text, words))]
+    return [(session, first_match([own, text], words))]
 
 
 def _asked(session: Session) -> str:

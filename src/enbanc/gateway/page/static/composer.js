@@ -221,7 +221,7 @@ export class Composer {
     this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
     const file = beingRead(this.#slot);
     say(byId("file-remarks"), file ? `Reading ${file}…` : this.#fields.remarks.value, "wait");
-    byId("examples").hidden ||= this.#view === "next" || this.#fields.precedent.hidden;
+    byId("examples").hidden ||= this.#view === "next" || !byId("folded").hidden;
     this.#masking.refresh();
     this.#reviewPrefill();
   }
