@@ -41,6 +41,7 @@ async def stored(rig: Rig) -> int:
     sql = """SELECT page_size * (page_count - freelist_count)
              FROM pragma_page_size, pragma_page_count, pragma_freelist_count"""
     if POSTGRES:
+        await rig.store.database.read("VACUUM FULL")
         sql = "SELECT sum(pg_total_relation_size(relid)) FROM pg_stat_user_tables"
     return int((await rig.store.database.read(sql))[0][0])
 

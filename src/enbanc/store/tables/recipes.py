@@ -144,7 +144,9 @@ def cut(part: object) -> Cut:
         hashes += np.ndarray(count, "<u8", content, _WINDOW - 8, (1,))
         hashes *= np.uint64(_MIXER)
         while (start := ends[-1]) + _LONGEST <= count:
-            ends.append(start + _SHORTEST + int(hashes[start + _SHORTEST : start + _LONGEST].argmin()))
+            end = start + _SHORTEST + int(hashes[start + _SHORTEST : start + _LONGEST].argmin())
+            # A word that is cut in two must be indexed again for each session.
+            ends.append(max(end, content.find(b" ", end, end + _WINDOW)))
     return Cut([content[start:end] for start, end in pairwise(ends)], content[ends[-1] :], _digest(content))
 
 
