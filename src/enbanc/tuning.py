@@ -71,7 +71,7 @@ class Tuning:
     # Long texts: worker/long_reads.py, placement/pairs.py, journal/long-texts.md
     long_text: float = 4096
     """From this many tokens a text keeps to two servers of each firm, and is read in passes of its own."""
-    turn_s: float = 0.24
+    turn_s: float = 0.2
     least_turn: float = 0.2
     """Such a pass ends at a multiple of the first, and reads for at least the second as a share of it."""
     long_patience_s: float = 30
@@ -79,8 +79,12 @@ class Tuning:
     reading_weight: float = 0.5
     reading_s: float = 3
     """A server with the second to read counts as holding the first more, as a share of its firm's mean."""
-    swap_gain: float = 0.4
+    swap_gain: float = 0.7
     """A session under way changes to its other server if that is less burdened by this much."""
+    long_room: float = 1
+    """A long text is begun or taken up again only where this multiple of its unread part would fit."""
+    long_price: float = 0.5
+    """A node's bar grows with its cost to this power, since a long text's every round is dear too."""
     diverted_price: float = 1
     """How far the time that servers give to long reads is left out of a node's price."""
 

@@ -74,10 +74,11 @@ class LongReads:
             left_s = most_s - spent_s - first_s
             fitting = self._fitting(text.read, left_s if chosen or left_s > 0 else left_s % beat_s)
             size = min(text.end - text.read, max(fitting, not chosen), most - tokens)
+            later = int(self._tuning.long_room * (text.end - text.read))
             if size <= 0 or (chosen and chosen[-1][0].read + chosen[-1][1] < chosen[-1][0].end):
                 clock["fitted_at"] = now
             elif parking.make_room(
-                text.mirror, text.slot, size, urgent=now > clock["fitted_at"] + _NO_ROOM_S
+                text.mirror, text.slot, size, urgent=now > clock["fitted_at"] + _NO_ROOM_S, later=later
             ):
                 chosen.append((text, size))
                 spent_s += first_s + reading(text.read, text.read + size)._replace(context=0).lasts_s(

@@ -32,11 +32,21 @@ class Parking:
         for pool in self._used:  # Sessions have grown.
             self._clear(pool, 0, WRITING)
 
-    def make_room(self, mirror: Mirror, slot: int, more: int, *, urgent: bool) -> bool:
-        """Whether a slot can be served, and read so many more tokens. If `urgent`, any other gives way."""
+    def make_room(self, mirror: Mirror, slot: int, more: int, *, urgent: bool, later: int = 0) -> bool:
+        """Whether a slot can be served, and read so many more tokens. If `urgent`, any other gives way.
+
+        Otherwise a parked one stays so unless those that write leave room for `later` tokens too.
+        """
         if pool := self._pools.get(mirror):
             held = self._ready[mirror].tokens
             more = max(int(mirror.forest.slots[slot]["read"]) + more + DRAFTS - held[slot], 0)
+            if (
+                later
+                and mirror.parked[slot]
+                and not urgent
+                and 0 < self._writing(pool) > pool.tokens - more - later
+            ):
+                return False
             own, held[slot] = held[slot], 0
             if not self._clear(pool, more, WRITING if urgent else READING if mirror.mine[slot] else -1, own):
                 held[slot] = own
@@ -47,6 +57,10 @@ class Parking:
     def is_due(self, mirror: Mirror, slot: int) -> bool:
         """Whether a session may take the room of others that write. Each exchange costs a restoring."""
         return bool(mirror.mine[slot] and not self._now < mirror.clocks[slot]["parked_at"] + _TURN_S)
+
+    def _writing(self, pool: Pool) -> int:
+        ready = (each for mirror, each in self._ready.items() if self._pools[mirror] is pool)
+        return sum(int(each.tokens @ (each.kinds == WRITING)) for each in ready)
 
     def _clear(self, pool: Pool, tokens: int, dearest: int, own: int = 0) -> bool:
         """Of each kind, the shortest that is enough goes, or else the longest. One text alone always fits."""

@@ -22,8 +22,6 @@ MAX_AHEAD = 256
 MAX_NODES = 1024
 """In one session's tree."""
 LEAST_BAR = 0.004
-_DEAREST = 0.4
-"""The length of a text raises no bar above this, since its every round is dear too."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 _LEAST_ENTRIES = 8
@@ -161,7 +159,7 @@ class Planner(Policy):
         price = max(self._price, self._slowness.prices.max() ** setting.tuning.lead)
         bars = bars_at(price, need, setting.tuning)
         shapes["bar"][live] = np.clip(
-            np.minimum(bars * costs, np.maximum(bars, _DEAREST)) * np.maximum(slots["k"] / ORDINARY_K, 1),
+            bars * costs**setting.tuning.long_price * np.maximum(slots["k"] / ORDINARY_K, 1),
             LEAST_BAR,
             1,
         )
