@@ -81,7 +81,9 @@ class Tuning:
     """A server with the second to read counts as holding the first more, as a share of its firm's mean."""
     swap_gain: float = 0.7
     """A session under way changes to its other server if that is less burdened by this much."""
-    long_room: float = 1
+    beat_from: float = 0.5
+    """Once long texts take this share of the servers' work, a batch is also sent just before each turn."""
+    long_room: float = 2
     """A long text is begun or taken up again only where this multiple of its unread part would fit."""
     long_price: float = 0.5
     """A node's bar grows with its cost to this power, since a long text's every round is dear too."""

@@ -128,6 +128,10 @@ class Engine:
         """What `keep_to` was given, fitted to whole groups of servers."""
         return self._dispatch.span
 
+    def set_clock(self, offset_s: float) -> None:
+        """Note what Unix time is ahead of `now`. The firms' turns keep in step with it."""
+        self._policy.offset_s = offset_s
+
     def keep_to(self, span: Span) -> None:
         """Prefer the servers at these positions for new sessions."""
         self._dispatch.keep_to(span)

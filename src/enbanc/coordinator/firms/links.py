@@ -215,6 +215,7 @@ class Downlink(Channel[FromWorker]):
                 self.send(Echo(message.sent_at, self._cover() if message.asks_cover else None, time.time()))
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
+                    panel.engine.set_clock(time.time() - time.monotonic())
                     panel.engine.overhear(seat, message.load, message.unread)
                     if Capability.LEAVE in self.capabilities and panel.engine.may_leave(seat):
                         self.send(MayLeave(lane))

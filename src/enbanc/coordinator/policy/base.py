@@ -43,6 +43,8 @@ class Policy(ABC):
         self.setting = setting
         self.wanted = False
         """Whether anything has happened that the next batch should act on. The engine sets it too."""
+        self.offset_s = 0.0
+        """What Unix time is ahead of `now`."""
         self.load = 1.0
         """The share of a round that grows with the work, if the policy measures it."""
 

@@ -16,6 +16,7 @@ from enbanc.tuning import Tuning
 
 _SMOOTHING = 0.25
 _LONGEST_S = 10.0
+_LEAST_GAP_S = 0.01
 _WHOLE = 1 - 1e-9
 _FIRST_NODES = 8
 """Until a batch has been timed, this many nodes are taken to double a round, as on the slowest firms."""
@@ -43,6 +44,8 @@ class Clock:
         """Of the last batch."""
         self.latency_s = 0.0
         """How long batches have lately taken to settle."""
+        self.beat_at: float | None = None
+        """While servers read long texts, a time at which a batch would just make one of their turns."""
         self._largest = 1, 0.0
         """The nodes of the largest batch that has settled, and its latency."""
 
@@ -93,6 +96,12 @@ class Clock:
 
     def next_at(self, wanted: bool) -> float:
         """When a batch may go if one is `wanted` now. Otherwise one is wanted when the next settles."""
+        if self.beat_at is None or not wanted or self.sent_at == -math.inf:
+            return self._usual_at(wanted)
+        after = self.sent_at + _LEAST_GAP_S
+        return min(self._usual_at(wanted), after + (self.beat_at - after) % self._tuning.turn_s)
+
+    def _usual_at(self, wanted: bool) -> float:
         if wanted and len(self._in_flight) < self._tuning.in_flight:
             spacing_s = self._tuning.spacing * self.latency_s if self._in_flight else 0
             return self.sent_at + spacing_s

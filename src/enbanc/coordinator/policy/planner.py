@@ -22,6 +22,8 @@ MAX_AHEAD = 256
 MAX_NODES = 1024
 """In one session's tree."""
 LEAST_BAR = 0.004
+_LEAD = 0.85
+"""A batch reaches the farthest firm within this share of an empty round."""
 WINDOW = 48_000_000
 """The most entries that drafts may ask of all firms together, which bounds memory and queues."""
 _LEAST_ENTRIES = 8
@@ -151,6 +153,9 @@ class Planner(Policy):
         diverted, costs = long_texts(setting.sources, slots["size"])
         latency_s -= max(latency_s - fixed_s, 0) * (1 - (1 - diverted) ** setting.tuning.diverted_price)
         latencies = latency_s, fixed_s
+        self._clock.beat_at = (
+            -self.offset_s - _LEAD * fixed_s if diverted > setting.tuning.beat_from else None
+        )
         bare_s = roots_s(len(live), setting.sources, self._clock.node_s(fixed_s))
         self._price, self.load = (
             self._market.price(len(live), *latencies, bare_s),
