@@ -8,6 +8,7 @@ import numpy as np
 
 from enbanc import reference
 from enbanc.coordinator.engine import Engine
+from enbanc.coordinator.placement.states import State
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.models.base import Model
 from enbanc.worker.scorer import Scorer
@@ -56,7 +57,7 @@ class Rig:
         self.engine = Engine(self.roster, drafter, **options)
         self.servers, self.max_entries, self.now = servers, max_entries, 0.0
         self.scorers = [Scorer(max_entries=max_entries, audits=True) for _ in range(len(weights) * servers)]
-        self.answer_s = answer_s
+        self.answer_s, self.moved_at = answer_s, defaultdict(float)
         self.down, self.up = defaultdict(deque), defaultdict(deque)
         self.written, self.decided, self.halted, self.read = defaultdict(list), [], [], 0
         for link in range(len(self.scorers)):
@@ -84,8 +85,17 @@ class Rig:
         for run in step.decided:
             assert run.start == len(self.written[run.session])
             self.written[run.session] += run.tokens
+            self.moved_at[run.session] = self.now
         self.decided += step.decided
         self.halted += step.halted
+
+    def stalled(self, seconds):
+        """The running sessions that have had no token for so long, and the firms that each awaits."""
+        return {
+            name: np.flatnonzero(self.engine.owed(np.array([entry.slot]))[0]).tolist()
+            for name, entry in self.engine.states[State.RUNNING].items()
+            if self.now - self.moved_at[name] >= seconds
+        }
 
     def score(self, link):
         while self.down[link]:

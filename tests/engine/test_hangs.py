@@ -119,4 +119,4 @@ def test_drafts_that_a_firm_scored_before_it_froze_are_decided_whenever_a_slower
     written = list(rig.written["s"])
     rig.run(links=[1], steps=100)
     assert [] != written == rig.written["s"] == rig.expected(PROMPT, request)[: len(written)]
-    assert rig.engine.stalled(2) == {"s": [0]}
+    assert rig.stalled(2) == {"s": [0]}

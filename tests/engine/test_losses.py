@@ -179,7 +179,7 @@ def test_while_a_server_reads_again_the_others_go_on_and_those_that_wait_are_kno
     play(rig, 25)
     standing = {name for name in requests if len(rig.written[name]) == at_loss[name]}
     assert set() < standing < lost
-    assert rig.engine.stalled(2) == {name: [0] for name in standing}
+    assert rig.stalled(2) == {name: [0] for name in standing}
     assert all(12 <= len(rig.written[name]) - before[name] <= 25 for name in requests.keys() - lost)
     play(rig, 200)
     assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}
@@ -278,12 +278,12 @@ def lose_two_of_three(monkeypatch, between):
 
 def test_sessions_carry_on_through_the_loss_of_a_second_server(monkeypatch):
     rig, _, _ = lose_two_of_three(monkeypatch, 300)
-    assert (len(running(rig)), rig.engine.stalled(2)) == (18, {})
+    assert (len(running(rig)), rig.stalled(2)) == (18, {})
 
 
 def test_a_second_loss_at_once_pauses_only_unread_texts_by_name_and_for_their_reading(monkeypatch):
     rig, requests, never_held = lose_two_of_three(monkeypatch, 2)
-    stalled = rig.engine.stalled(2)
+    stalled = rig.stalled(2)
     assert set() < stalled.keys() <= never_held < requests.keys()
     before = {name: len(rig.written[name]) for name in requests}
     play(rig, 5)
@@ -291,7 +291,7 @@ def test_a_second_loss_at_once_pauses_only_unread_texts_by_name_and_for_their_re
     assert standing <= stalled.keys()
     assert all(firms == [0] for firms in stalled.values())
     play(rig, sum(len(requests[name][0]) + before[name] for name in stalled) // 20)
-    assert (rig.halted, rig.engine.stalled(2)) == ([], {})
+    assert (rig.halted, rig.stalled(2)) == ([], {})
     for name, (prompt, settings) in requests.items():
         assert len(written := rig.written[name]) > before[name]
         assert written == rig.expected(prompt, replace(settings, max_tokens=len(written)))

@@ -57,8 +57,6 @@ COUNTERS = (
     "space_waits",
     "alarms",
 )
-_FIRST_TOKEN_S = 30.0
-"""Until then, a session with no token is taken to be in the firms' queues and not to have stalled."""
 
 
 class Engine:
@@ -136,16 +134,6 @@ class Engine:
         """Prefer the servers at these positions for new sessions."""
         self._dispatch.keep_to(span)
 
-    def stalled(self, seconds: float) -> dict[str, list[int]]:
-        """The sessions that had stood so long at the last step, and the firms that each awaits."""
-        slots, cells, reading = self._editor.forest.slots, self._editor.cells, self.reading()
-        return {
-            name: np.flatnonzero(cells[slots[entry.slot]["root"]]["state"] < LISTED).tolist()
-            for name, entry in self.states[State.RUNNING].items()
-            if self._now - entry.moved_at >= (seconds if len(entry.tokens) > entry.prompt else _FIRST_TOKEN_S)
-            and name not in reading
-        }
-
     def owed(self, slots: I64) -> Flags:
         """For each of those slots and each firm, whether the next token awaits its answer."""
         return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
@@ -156,7 +144,6 @@ class Engine:
         for name, entry in self.states[State.RUNNING].items() if texts else ():
             if len(entry.tokens) == entry.prompt and (told := texts.get(int(slots[entry.slot]["handle"]))):
                 found[name] = Reading(min(told[0], entry.prompt), entry.prompt, math.ceil(told[1]))
-                entry.moved_at = self._now
         return found
 
     def use_drafter(self, drafter: Drafter | None) -> None:
@@ -387,7 +374,7 @@ class Engine:
         for entry, room in self._admission.admit(now):
             self.states.move(entry, Event.ADMITTED, now)
             entry.slot = slot = self._editor.open(*entry.arrival)
-            self._names[slot], entry.moved_at = entry.session, now
+            self._names[slot] = entry.session
             self.fairness.seat(slot, entry.user, entry.arrival)
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
@@ -419,7 +406,6 @@ class Engine:
     def _take(self, run: Decided, now: float) -> Decided | None:
         """What belongs to the session. After a first token that was drawn again, its tree is of no use."""
         entry, redrawing = self.states.entries[run.session], False
-        entry.moved_at = now
         if has_seam(entry.settings, run.start):
             first = first_token(run.tokens[0], entry.redraws, self._pieces)
             if first is None:

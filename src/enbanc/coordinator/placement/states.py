@@ -111,8 +111,6 @@ class Entry:
     has_waited: bool = False
     servers: bytes = b""
     """Until it is first seated: those that gave its last token under another owner, one of each firm."""
-    moved_at: float = 0.0
-    """When it was last seated, was being read, or had a token decided."""
     redraws: int = 0
     """How often its first token has been drawn again, under rule 3."""
     needs_proofs: bool = False
