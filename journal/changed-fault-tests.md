@@ -27,3 +27,14 @@ Another model, which wrote none of these, read them at 8ca335a.
 | `test_twins` (f7f3b35) | Stricter in that only one twin raises the alarm. Two tests wait 50 rounds for 40, which is just the 0.5 s that `state_patience_s` gained |
 | `test_budget` (f7f3b35, 9c9989d) | Weaker: four tests ran on the old reading shares. They use the shipped ones again, which changes two expected values |
 | `test_schedules` (9c9989d) | As strict: it only follows the new result of `Homes.review` |
+
+## Changes for a starved machine
+
+A third model, which wrote none of [these](starved-ci.md), read them at 1dfb911.
+
+| Tests | Verdict |
+| --- | --- |
+| `test_a_broken_build_is_caught` (238c78b) | Stricter. The build must still break the same promise, and may no longer lose links as well |
+| `test_nothing_queues_behind_history…` (ba24d42) | Stricter, since exactly one statement may follow the jam. But a search counts only if it has a payer, and had searches lost theirs, any number could have run unseen. It now waits until one is counted |
+| Three of `test_crashes`, and `test_real_servers` (138306f) | The same faults and assertions, with every session sure to be running. They no longer show that the shipped `speed_floor` admits sessions after a crash. The `chaos` tests do, with six sessions |
+| `test_six_firms_upgrade…` (c9934b6) | The limits are the same, and `isolated` is the documented answer of a gateway with nobody to hear. Weaker in that it was allowed to the step's end. It is now allowed only until text flows again. Running at a higher priority gives the restart more processor time than it had |

@@ -59,6 +59,9 @@ class Lawyers:
         self._steps.append((name, time.monotonic()))
         self._no_coordinator = no_coordinator
         yield
+        acted = time.monotonic()
+        await until(lambda: any(times[-1] > acted for times in self._times))
+        self._no_coordinator = False
         await self._progress()
 
     async def _progress(self) -> None:
@@ -87,11 +90,11 @@ class Lawyers:
         One that has no coordinator says `isolated` whenever its store takes over a second.
         """
         expected = "the stream ended without done", '"code":"draining"'
+        expected += ('"code":"isolated"',) * self._no_coordinator
         try:
             yield
         except aiohttp.ClientError:
             pass
         except AssertionError as error:
-            alone = self._no_coordinator and '"code":"isolated"' in str(error)
-            if not (alone or any(words in str(error) for words in expected)):
+            if not any(words in str(error) for words in expected):
                 raise

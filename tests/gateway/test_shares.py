@@ -63,6 +63,7 @@ async def test_nothing_queues_behind_history_and_abandoned_searches_never_run(
     rig: Rig, jam: Jam, visits: list[Visit]
 ) -> None:
     searches = await search(rig.user, visits, 100)
+    await until(lambda: jam.begun)
     grace = await rig.client("Grace")
     session = await grace.create(max_tokens=2)
     async with grace.stream(session) as stream:
