@@ -1,6 +1,7 @@
 """The one way in which enbanc opens a TCP connection to a name, which may have several addresses."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import socket
@@ -9,6 +10,8 @@ import aiohappyeyeballs
 
 STAGGER_S = 0.25
 """An address has this long to itself before the next is tried beside it, as RFC 8305 advises."""
+VANISHED_S = 3
+"""A machine whose kernel answers nothing for so long has lost its power or its network."""
 
 
 async def open_socket(host: str, port: int, timeout_s: float | None, turn: int = 0) -> socket.socket:
@@ -32,6 +35,24 @@ async def open_socket(host: str, port: int, timeout_s: float | None, turn: int =
         raise kind(f"port {port} of {where}: {os.strerror(error.errno) if error.errno else error}") from None
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection
+
+
+def keep_alive(connection: socket.socket, *, while_sending: bool = True) -> None:
+    """Have the kernel end the connection if the other machine vanishes, though not if its program is busy.
+
+    `while_sending` needs Linux, and also ends it if that program leaves its buffer full for as long.
+    """
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in {
+        "TCP_KEEPIDLE": 1,
+        "TCP_KEEPALIVE": 1,  # macOS's name for it
+        "TCP_KEEPINTVL": 1,
+        "TCP_KEEPCNT": VANISHED_S - 1,
+        "TCP_USER_TIMEOUT": 1000 * VANISHED_S * while_sending,
+    }.items():
+        if hasattr(socket, name):
+            with contextlib.suppress(OSError):  # An emulated kernel may lack it.
+                connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 async def open_listeners(host: str, port: int) -> list[socket.socket]:

@@ -12,6 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from enbanc.client import ApiError, Client, ClientError, Commit, Done, Event, Paused, Resumed, Unreachable
+from enbanc.sockets import VANISHED_S
 from tests.client.line import line_to
 from tests.gateway.rig import Rig, until
 
@@ -199,3 +200,16 @@ async def test_a_refusal_after_a_lost_answer_still_says_that_the_outcome_is_unkn
         True,
         "once",
     )
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("size", [30_000, 20 << 20])
+async def test_a_gateway_that_is_slow_to_read_and_answer_has_not_vanished(size: int) -> None:
+    async def dawdle(request: web.BaseRequest) -> web.Response:
+        await asyncio.sleep(VANISHED_S + 2)
+        await request.content.read()
+        return web.json_response({"id": "file"})
+
+    async with RawTestServer(dawdle) as server:
+        client = Client(str(server.make_url("")), "key", patience_s=0)
+        assert await to_thread(client.upload, "requests", bytes(size)) == "file"

@@ -220,7 +220,9 @@ class Client:
         content = None if body is None else msgspec.json.encode(body)
         if method != "POST":
             return _decode(self._retried(method, path, content), shape)
-        with self._transport.open(method, path, content, timeout_s=self._timeout_s) as response:
+        with self._transport.open(
+            method, path, content, timeout_s=self._timeout_s, repeatable=False
+        ) as response:
             return _decode(response.read(), shape)
 
     def _retried(

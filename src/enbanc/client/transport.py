@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from enbanc.client.connections import HttpHandler, HttpsHandler
+from enbanc.client.connections import HttpHandler, HttpsHandler, Request
 from enbanc.client.errors import ApiError, ClientError, Unreachable
 
 _PASSING = {408, 429, 502, 503, 504}
@@ -72,16 +72,21 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         *,
         timeout_s: float,
+        repeatable: bool = True,
     ) -> Iterator[IO[bytes]]:
         """One attempt. Any fault of the network, also while the answer is read, is `Unreachable`.
 
         If it is worth another try, that goes to the next gateway. Threads that fail together move on once.
         """
         turn = self._turn
+        url = self._urls[turn % len(self._urls)]
+        sent = {**self._headers, **(headers or {})} | ({"Content-Length": str(len(body))} if body else {})
+        # Given as a file, a long body has the timeout for each block, and not for the whole.
+        data = io.BytesIO(body) if body and len(body) > _LONG_BODY else body
+        request = Request(url + path, data, sent, method=method)
+        request.repeatable = repeatable
         try:
-            with self._open(
-                self._urls[turn % len(self._urls)], method, path, body, headers, timeout_s
-            ) as response:
+            with self._open(url, request, timeout_s) as response:
                 yield response
         except ClientError as error:
             if _passes(error) and self._turn == turn:
@@ -89,19 +94,7 @@ class Transport:
             raise
 
     @contextlib.contextmanager
-    def _open(
-        self,
-        url: str,
-        method: str,
-        path: str,
-        body: bytes | None,
-        headers: Mapping[str, str] | None,
-        timeout_s: float,
-    ) -> Iterator[IO[bytes]]:
-        sent = {**self._headers, **(headers or {})} | ({"Content-Length": str(len(body))} if body else {})
-        # Given as a file, a long body has the timeout for each block, and not for the whole.
-        data = io.BytesIO(body) if body and len(body) > _LONG_BODY else body
-        request = urllib.request.Request(url + path, data, sent, method=method)
+    def _open(self, url: str, request: Request, timeout_s: float) -> Iterator[IO[bytes]]:
         try:
             with self._opener.open(request, timeout=timeout_s) as response:
                 yield response

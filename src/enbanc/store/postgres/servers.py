@@ -6,7 +6,6 @@ import contextlib
 import math
 import socket
 import ssl
-import sys
 import tempfile
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -17,7 +16,7 @@ import asyncpg
 import structlog
 from cryptography import x509
 
-from enbanc.sockets import open_socket
+from enbanc.sockets import keep_alive, open_socket
 from enbanc.store.errors import StoreError
 from enbanc.store.postgres import moves
 from enbanc.wire import address
@@ -38,7 +37,6 @@ NODES_SETTING = "enbanc.nodes"
 
 _POLL_S = 0.1
 _CONNECT_S = 3.0
-_SILENCE_S = 3
 _SETTINGS = {
     "application_name": "enbanc",
     "synchronous_commit": "on",
@@ -200,11 +198,8 @@ async def _connect(options: dict[str, object]) -> Connection:
         raise
     connection._loop = racing.loop
     link = connection._transport.get_extra_info("socket")
-    if sys.platform == "linux" and link and link.family != socket.AF_UNIX:
-        link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
-        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000)
+    if link and link.family != socket.AF_UNIX:
+        keep_alive(link)
     return connection
 
 
