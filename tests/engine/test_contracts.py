@@ -96,13 +96,13 @@ class Firm(test_twins.Linked):
         self.connect(link)
         self.link(link)
 
-    def ask(self, prompt, tag=ADA, max_tokens=20):
+    def ask(self, prompt, tag=ADA, max_tokens=20, user=None):
         name = str(len(self.requests))
         self.requests[name] = (
             prompt,
             Settings(seed=len(self.requests), max_tokens=max_tokens, ignore_eos=True),
         )
-        self.engine.open(name, prompt, 0, self.requests[name][1], self.now, user=tag)
+        self.engine.open(name, prompt, 0, self.requests[name][1], self.now, user=user or tag)
         self.engine.tag(name, Tagged(handle_of(name), [tag]))
         return name
 
@@ -138,6 +138,22 @@ def test_a_contract_comes_back_from_a_twins_cache():
         firm.crash(link)
         assert firm.write(text(0, 4 * SIZE) + text(link, 30), max_tokens=60) <= 2 * Counting.read_tokens + 60
     firm.assert_ends_right()
+
+
+@pytest.mark.parametrize("rounds", [0, 3, 40])
+def test_a_draft_shares_the_reading_that_is_under_way_and_her_short_one_does_not_wait(rounds):
+    firm, contract = Firm(), text(0, 20 * SIZE)
+    first = firm.ask(contract, max_tokens=1)
+    firm.rounds(rounds)
+    short = firm.ask(text(1, 40), ADA + 1, max_tokens=2, user=ADA)
+    while len(firm.written[short]) < 2:
+        firm.rounds(1)
+    second = firm.ask(contract + text(2, 30))
+    firm.rounds(5)
+    progress = firm.engine.reading()
+    assert progress[first].read == progress[second].read > 0
+    firm.assert_ends_right()
+    assert sum(firm.reads) < len(contract) + 200
 
 
 def test_a_lost_home_costs_no_reading():

@@ -22,7 +22,7 @@ from enbanc.coordinator.placement.room import Room, is_limited, spare_room, trim
 from enbanc.coordinator.trees import Editor, Trees
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import LISTED
-from enbanc.decoding.arrays import F64, I64, U8, Records
+from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.forest.arena import grown
 from enbanc.forest.trees import NONE
 from enbanc.forest.work import HOME, NO_SOURCE, STAND_IN, STANDBY
@@ -382,9 +382,14 @@ class Homes:
 
     def _preferred(self, slot: int, size: int, servers: Records) -> list[I64]:
         """The homes of a session that is reading the same text, and then its pair."""
-        sessions, live = self._sessions, self._editor.forest.slots["size"] > 0
-        kin = live & (sessions["unread"] > 0) & (sessions["position"] == sessions[slot]["position"])
-        return [*self._places["home"][kin], *pairs.preferred(servers, sessions, slot, size, self._tuning)]
+        pair = pairs.preferred(servers, self._sessions, slot, size, self._tuning)
+        return [*self._places["home"][self._reading_like(slot)], *pair]
+
+    def _reading_like(self, slot: int) -> Flags:
+        """The slots with the same key that are being read, or are too new to have been reported."""
+        sessions, live = self._sessions, self._editor.forest.slots["size"][: len(self._sessions)] > 0
+        unread = (sessions["unread"] > 0) | (sessions["moved_at"] > self._now - _SWAP_EVERY_S)
+        return np.asarray(live & unread & (sessions["position"] == sessions[slot]["position"]))
 
     def _swap(self, servers: Records, unread: Unread) -> None:
         """Let one long text change places with its copy, away from a server that reads or holds much."""
@@ -398,6 +403,8 @@ class Homes:
         self._swapped_at, longs = now, longs[sessions["moved_at"][longs] < now - _SETTLED_S]
         for slot in longs[np.argsort(slots["size"][longs])].tolist():
             size, places = slots["size"][slot], self._places[slot]
+            if sessions["unread"][slot] and np.count_nonzero(self._reading_like(slot)) > 1:
+                continue
             if (firms := pairs.swaps(servers, places, size, sessions["unread"][slot], self._tuning)).any():
                 for firm in np.flatnonzero(firms).tolist():
                     self._move(slot, firm, int(places[firm]["copy"]))

@@ -157,18 +157,19 @@ class Fairness:
                 return True
         sizes = self._trees.trunks.size[: len(seats)]
         unread = (seats["user"] == user) & (seats["prompt"] == sizes)
-        return bool(seats["prompt"] @ unread > self._tuning.least_unread + _UNREAD * self._burst)
+        prompts = seats["prompt"][unread]
+        return bool(len(prompts) > 1 and prompts.sum() > self._tuning.least_unread + _UNREAD * self._burst)
 
     def seat(self, slot: int, user: int, arrival: Arrival) -> None:
         """Charge for reading the session's text. `k` is a deposit, so few long lists start at once.
 
-        One long text at a time is no more than her due, since its reading takes turns with others' writing.
+        A contract and a draft for it are no more than her due, since reading takes turns with writing.
         """
         self._seats, self.standing = (grown(each, slot + 1) for each in (self._seats, self.standing))
         effort = _effort(arrival.terms)
         self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), effort, 0, 0
         self.standing[slot] = self._standing(user)
-        most = self._tuning.long_text if self._has_one_session(user) else math.inf
+        most = self._tuning.long_text if self._present[user] <= 2 and user not in self._hogs else math.inf
         self._spend(user, min(len(arrival.prefix), most) + arrival.terms.k + _OPENING)
 
     def refund(self, user: int, tokens: int) -> None:
