@@ -203,6 +203,22 @@ async def test_a_check_that_a_repair_overtakes_records_nothing(
     assert await watch.problems() == []
 
 
+async def test_damage_that_is_met_during_a_check_is_recorded_at_once(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def lengthy(database: Database, rest: float) -> list[Loss]:
+        watch.note(error)
+        async with asyncio.timeout(30):
+            while not await checking.recorded(database):  # noqa: ASYNC110
+                await asyncio.sleep(0.02)
+        return []
+
+    watch, error = damage.DamageWatch(rig.store), Damaged("the store has lost a session")
+    monkeypatch.setattr(damage, "losses", lengthy)
+    await watch._check()
+    assert await checking.recorded(rig.store.database) == [str(error)]
+
+
 async def test_a_store_with_no_users_tells_nobody_that_her_key_is_revoked(rig: Rig) -> None:
     stranger = Client(rig.http, rig.url, "enb-unknown")
     await stranger.get("/v1/me", 401)

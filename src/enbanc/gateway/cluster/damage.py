@@ -14,6 +14,7 @@ from enbanc.store.integrity.checking import losses, record, recorded, revise
 _CHECK_EVERY_S = 3600.0
 _RECHECK_S = 60.0
 _LEAST_GAP_S = 5.0
+_REPORT_S = 0.2
 _REST = 9
 """A check rests this many times as long as it works."""
 _MOST = 10
@@ -56,11 +57,18 @@ class DamageWatch:
             await asyncio.sleep(_LEAST_GAP_S)
 
     async def _check(self) -> list[str]:
-        database, met = self._store.database, list(self._met)
-        earlier = await recorded(database)
-        if met and not earlier:  # A large store takes minutes to check.
-            await record(database, earlier := met)
-        findings = [str(loss.error()) for loss in await losses(database, rest=_REST)] or met
+        database = self._store.database
+        earlier, met = await recorded(database), list(self._met)
+        checking = asyncio.create_task(losses(database, rest=_REST))
+        try:
+            while not checking.done():  # A large store takes minutes to check.
+                if self._met and not earlier:
+                    await record(database, earlier := list(self._met))
+                await asyncio.wait([checking], timeout=_REPORT_S)
+        finally:
+            checking.cancel()
+            await asyncio.gather(checking, return_exceptions=True)
+        findings = [str(loss.error()) for loss in checking.result()] or list(self._met)
         await revise(database, earlier, findings)
         self._met = {each: None for each in self._met if each not in met}
         return findings
