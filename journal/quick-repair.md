@@ -57,7 +57,7 @@ Only a session's row shows that its text is lost too. `tests/replica/test_search
 
 ## What remains
 
-- PostgreSQL flushes every file in turn when it starts after a crash or a copy: 9 to 14 s at 4 ms each. A standby that takes over 5 s is stopped and started again, and so pays that two or three times. It is most of the 104 s above.
+- PostgreSQL flushes every file in turn when it starts after a crash or a copy: 9 to 14 s at 4 ms each. A standby that takes over 5 s is stopped and started again, and so pays that two or three times. It is most of the 104 s above. [It now pays once](slow-recovery.md).
 - A rewrite can fail on a long value's missing piece, and then waits 5 s. That was seen once, and the repair went on.
 - A gateway reports what a request met only after its own check at leisure has ended.
 - Repairs are still timed only on small stores.

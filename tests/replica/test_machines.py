@@ -88,6 +88,22 @@ async def test_a_database_that_only_fails_to_start_is_not_copied_again_and_again
     await trio.healthy()
 
 
+async def test_a_standby_that_needs_the_primarys_log_to_open_gets_it(trio: Trio) -> None:
+    primary, standby, _ = await trio.healthy()
+    async with superuser(trio, primary) as admin:
+        for sql in "SELECT pg_switch_wal()", "CREATE SCHEMA late", "DROP SCHEMA late":
+            await admin.execute(sql)
+        end, file = await admin.fetchrow("SELECT at, pg_walfile_name(at) FROM pg_current_wal_lsn() AS at")
+    async with superuser(trio, standby) as admin, asyncio.timeout(120):
+        while await admin.fetchval("SELECT pg_last_wal_replay_lsn()") < end:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        await admin.execute("CHECKPOINT")  # It records how far the log must now reach.
+    trio.kill(standby)
+    (trio.folder(standby) / "postgres" / "pg_wal" / file).unlink()
+    trio.start(standby)
+    await trio.healthy()
+
+
 async def test_a_node_with_no_room_for_two_databases_rejoins(trio: Trio) -> None:
     primary, standby, _ = await trio.healthy()
     await (await open_store(trio.address)).close()

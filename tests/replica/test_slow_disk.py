@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -21,17 +22,19 @@ FLUSH_NS = 250_000_000
 BACKLOG = 3 << 20
 
 
+def start_on(disk: Shim, trio: Trio, index: int) -> None:
+    disk.preload(environment := {})
+    with patch.dict(os.environ, environment):
+        trio.start(index)
+
+
 @pytest.fixture
-def slowable(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[tuple[Trio, list[Shim]]]:
+def slowable(tmp_path: Path) -> Iterator[tuple[Trio, list[Shim]]]:
     disks, trio = [Shim(tmp_path, str(index), "flushes") for index in range(3)], Trio(tmp_path)
     with contextlib.ExitStack() as stack:
         stack.push(trio)
         for index, disk in enumerate(disks):
-            disk.preload(environment := {})
-            with monkeypatch.context() as patch:
-                for name, value in environment.items():
-                    patch.setenv(name, value)
-                trio.start(index)
+            start_on(disk, trio, index)
         yield trio, disks
 
 
@@ -73,3 +76,16 @@ async def test_it_saves_a_backlog_in_a_few_flushes_and_still_joins_an_election(s
         await load.advance(3)
         await relayed(trio, slow)
         await load.advance(3)
+
+
+async def test_its_recovery_from_a_crash_is_not_begun_again(slowable) -> None:
+    """PostgreSQL first flushes over a thousand files, one by one."""
+    trio, disks = slowable
+    _, slow, _ = await trio.healthy()
+    trio.kill(slow)
+    since = len(trio.log(slow))
+    start_on(disks[slow], trio, slow)
+    disks[slow].set(10_000_000)
+    await trio.logged(slow, opened := "ready to accept read-only connections", since)
+    assert trio.log(slow)[since:].partition(opened)[0].count("starting PostgreSQL") == 1
+    await trio.healthy()

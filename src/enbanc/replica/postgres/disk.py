@@ -22,10 +22,14 @@ from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres import savepoints
 from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import Process, ProgramFailed, Programs
+from enbanc.replica.postgres.startup import IdleClock
 from enbanc.wire import address
 
 MEMBERS = "members.json"
 _POLL_S = 0.1
+_OUT_OF_LOG_S = 5.0
+"""How long a standby's recovery may be idle before it is taken to need a primary's log."""
+_NO_TIMEOUT = f"--timeout={365 * 24 * 3600}"
 _FLUSHERS = 32
 """A database has over a thousand files. PostgreSQL's programs would wait for each one's flush in turn."""
 _LIVENESS = {"keepalives_idle": 2, "keepalives_interval": 1, "tcp_user_timeout": 10_000}
@@ -197,16 +201,25 @@ class Disk:
             await self._start_earlier()
             control = await self._control()
         was_primary = _LEFT_BY_A_PRIMARY.search(control)
-        start = "start", "-D", self.data, "-t", "3600" if was_primary else "5", "-o", shlex.quote(self.config)
+        pg_ctl, clock = self.programs.postgres / "pg_ctl", IdleClock(self.data)
+        start = "start", "--silent", _NO_TIMEOUT, "-D", self.data, "-o", shlex.quote(self.config)
+        starting = asyncio.create_task(self.programs.run(pg_ctl, *start, capture=False))
         try:
-            await self.programs.run(self.programs.postgres / "pg_ctl", "--silent", *start, capture=False)
-        except ProgramFailed:
-            if was_primary or not (self.data / "postmaster.pid").exists():
-                raise
-            await self._stop_postgres()  # it may need log that only a primary has, so Patroni must start it
-        else:
-            if "FATAL" in (refusal := await self.refusal(node)) and "the database system is" not in refusal:
-                raise ProgramFailed(refusal)
+            while not starting.done():
+                if not was_primary and await clock.read() > _OUT_OF_LOG_S and self._has_postmaster:
+                    await self._stop_postgres()  # Patroni starts it again, and has it follow the primary.
+                    return
+                await asyncio.wait([starting], timeout=_POLL_S)
+            starting.result()
+        finally:
+            starting.cancel()
+            await asyncio.gather(starting, return_exceptions=True)
+        if "FATAL" in (refusal := await self.refusal(node)) and "the database system is" not in refusal:
+            raise ProgramFailed(refusal)
+
+    @property
+    def _has_postmaster(self) -> bool:
+        return (self.data / "postmaster.pid").exists()
 
     async def _start_earlier(self) -> None:
         """The control file must first say how far replay has to go. A primary's does so after one replay."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Coroutine
 from pathlib import Path
 from typing import Literal
@@ -20,6 +19,7 @@ from enbanc.replica.postgres.disk import BadSource, Disk
 from enbanc.replica.postgres.probe import Probe
 from enbanc.replica.postgres.programs import Process, ProgramFailed
 from enbanc.replica.postgres.settings import Settings
+from enbanc.replica.postgres.startup import IdleClock
 from enbanc.store.postgres.servers import LOST
 
 _STUCK_S = 20.0
@@ -53,7 +53,7 @@ class Keeper:
         self._etcd = etcd
         self._settings = Settings(config, bind, disk)
         self._examined_in = ""
-        """The recess for which the database was last examined. A long recovery is interrupted only once."""
+        """The recess for which the database was last examined. Once for each is enough."""
         self._inspector = Inspector(config, disk, member)
         self._copied = False
         """Whether the database is a copy that has not started yet."""
@@ -249,8 +249,8 @@ class Keeper:
         return ending
 
     async def _watch(self, process: Process) -> _Ending:
-        moved_at, lsn, began_in = time.monotonic(), 0, self._member.term
-        excused_at = moved_at
+        moved_at, lsn, began_in = 0.0, 0, self._member.term
+        excused_at, clock = moved_at, IdleClock(self._disk.data)
         while process.poll() is None and self._disk.exists and not self._member.damaged:
             if self._disk.diverged:
                 return "diverged"
@@ -259,6 +259,7 @@ class Keeper:
                 return "useless"
             if self._inspector.cut_short > 2:
                 return "mute"
+            now = await clock.read(opened=bool(self._member.reading))
             reading, term = self._member.reading, self._member.term
             if self._disk.surplus and reading:
                 await self._disk.reclaim()
@@ -266,14 +267,14 @@ class Keeper:
                 log.warning("the primary was lost before the rewound database had opened")
                 return "useless"
             if reading or not (term and term.in_recess) or term.id == self._examined_in:
-                excused_at = time.monotonic()
+                excused_at = now
             # An examination ends this node's proof, and the election would then need the absent one.
-            elif time.monotonic() - excused_at > _MUTE_S and self._member.hears_all:
+            elif now - excused_at > _MUTE_S and self._member.hears_all:
                 return "mute"
             following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
             if following or self._member.working_primary() is None:
-                moved_at, lsn = time.monotonic(), reading.lsn if reading else lsn
-            if time.monotonic() - moved_at > (_STUCK_S if reading else _STARTING_S):
+                moved_at, lsn = now, reading.lsn if reading else lsn
+            if now - moved_at > (_STUCK_S if reading else _STARTING_S):
                 log.warning("the database cannot follow the primary")
                 return "useless"
             await self._tune()
