@@ -39,7 +39,7 @@ The manual said to leave its settings alone, but a tool that gives every machine
 
 Asking the former members first would fail in a partition. So a node now records even its first list, and one that keeps its address ignores an edit that drops a majority.
 The same trial then kept one primary, and the command finished the change. `enbanc up` picks new ports at each start and might repeat one, so it deletes the record.
-An empty disk remembers nothing, so three empty nodes with one list still make a new database.
+An empty disk remembers nothing, so three empty nodes with one list still make a new database. This guard [missed a node whose own address changed](moving.md).
 
 ## A reader stuck on a standby
 

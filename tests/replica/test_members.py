@@ -14,6 +14,7 @@ from enbanc.replica.election import changes
 from enbanc.replica.election.members import Members
 from enbanc.replica.health.status import discover
 from enbanc.store import StoreError, open_store
+from enbanc.store.postgres.servers import postgres_address
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind
 from tests.replica.test_rejoining import superuser
@@ -170,3 +171,26 @@ async def test_two_of_three_restart_in_turn_but_not_from_a_copy(trio: Trio) -> N
         trio.start(dead)
         await load.advance()
         assert "resuming" not in trio.log(restarted)[since:]
+
+
+async def test_the_store_moves_only_with_most_of_its_disks(trio: Trio) -> None:
+    """One node goes ahead and meets two empty ones, while the others serve. Then those follow it."""
+    ahead, *behind = reversed(await trio.healthy())
+    trio.kill(ahead)
+    trio.folder(ahead).rename(trio.folder(3))
+    first, *others = trio.recruit([], 3)
+    await until(lambda: "most of the former members' disks" in trio.log(first) or "voted" in trio.log(first))
+    async with await open_store(trio.address) as store:
+        await store.registry.put("note", b"confirmed")
+    roles = await trio.wait_for(lambda roles: roles[3:] == ["waiting"] * 3 or "primary" in roles[3:])
+    assert roles.count("primary") <= 1
+    assert "voted" not in trio.log(first)
+
+    trio.kill(*behind, *others)
+    for old, new in zip(behind, others, strict=True):
+        trio.swap_disk(new, "empty")
+        trio.folder(old).rename(trio.folder(new))
+    trio.start(*others)
+    await trio.healthy()
+    async with await open_store(postgres_address(wanted(trio), trio.identity)) as store:
+        assert await store.registry.get("note") == b"confirmed"

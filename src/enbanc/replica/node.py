@@ -97,6 +97,7 @@ class Node:
         promised = self._disk.timelines.promise.number
         status = replace(status, expires_at=shown.expires_at, grant=(shown.name, f"{shown.grant:x}"))
         status = replace(status, address=self._config.node, members=self._peers.members, promised=promised)
+        status = replace(status, origin=self.membership.origin)
         return replace(status, founders=self._seating.status.founders, stray_seats=len(self._seating.strays))
 
     def parting(self) -> Parked | None:
@@ -141,7 +142,8 @@ class Node:
 
     async def _live(self, credentials: Credentials) -> None:
         """The database recovers while the node waits for the others, since an election needs both."""
-        config, disk, index = self._config, self._disk, await self._seating.index()
+        config, disk = self._config, self._disk
+        index = await self._seating.index(lambda: self.membership.origin)
         recovery = asyncio.create_task(recover(config, index, self._bind, disk)) if disk.whole else None
         try:
             async with asyncio.TaskGroup() as tasks:

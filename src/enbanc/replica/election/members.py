@@ -90,6 +90,10 @@ class Members(msgspec.Struct, frozen=True):
         members, version = self._wanting(wanted), Version(timeline, self.version.step + _FORCED_STEPS)
         return replace(members, voters=members.wanted, joint=False, version=version)._issued(timeline)
 
+    def moved(self, nodes: Sequence[str], timeline: int) -> Self:
+        """The same store at other addresses, once a quorum of its disks is there."""
+        return replace(self.of(nodes), version=self.forced(nodes, timeline).version)
+
     def _wanting(self, wanted: Sequence[str]) -> Self:
         free = (index for index in itertools.count() if index not in self.nodes)
         chosen = {next(free) if (index := self.index(node)) is None else index: node for node in wanted}
@@ -115,3 +119,17 @@ class Members(msgspec.Struct, frozen=True):
     def _issued(self, timeline: int) -> Self:
         nodes = {index: self.nodes[index] for index in sorted(self.voters | self.wanted)}
         return replace(self, nodes=nodes, version=Version(timeline, self.version.step + 1))
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """Where a disk comes from, whose node has been started with a list that it does not know."""
+
+    members: Members
+    address: str
+
+
+def vacated(origins: Collection[Origin]) -> Members | None:
+    """The members that these disks have left, if the rest have no quorum and so can confirm nothing."""
+    members = max((origin.members for origin in origins), key=lambda each: each.version)
+    left = {origin.address for origin in origins if origin.address in origin.members.nodes.values()}
+    return members if members.quorum([n for n, node in members.nodes.items() if node in left]) else None

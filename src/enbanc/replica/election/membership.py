@@ -13,7 +13,7 @@ from enbanc.files import write_private
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election import rules as election
 from enbanc.replica.election.member import RIVALS, Member
-from enbanc.replica.election.members import CONFIGURED, Members
+from enbanc.replica.election.members import CONFIGURED, Members, Origin, vacated
 from enbanc.replica.health.status import POLL_S, Peers, newest_members
 from enbanc.replica.postgres.disk import Disk
 
@@ -26,19 +26,15 @@ class _Kept(msgspec.Struct):
     members: Members
     lists: frozenset[frozenset[str]]
     """Each list of nodes that it has been started with or has heard of. Settings may lag by any of them."""
-    removed: bool
+    address: str
 
 
 def recall(config: StoreConfig, disk: Disk) -> Members:
-    """What the disk says, unless `nodes` has been edited to something new, as when all have moved.
-
-    An edit cannot take a node away from a majority, which could be serving the same clients without it.
-    """
-    if kept := _read(disk):
-        if kept.removed or (kept.members.version != CONFIGURED and frozenset(config.nodes) in kept.lists):
+    """Whom to listen to: the members on the disk, unless the settings may mean that the store has moved."""
+    if (kept := _read(disk)) and kept.address == config.node:
+        if kept.members.version != CONFIGURED and frozenset(config.nodes) in kept.lists:
             return kept.members
-        staying = {index for index, node in kept.members.nodes.items() if node in config.nodes}
-        if kept.members.index(config.node) is not None and not kept.members.quorum(staying):
+        if not kept.members.quorum([n for n, node in kept.members.nodes.items() if node in config.nodes]):
             log.warning("`nodes` lacks a majority of the members, and waits for `enbanc store members`")
             return kept.members
     return Members.of(config.nodes)
@@ -52,23 +48,46 @@ def _read(disk: Disk) -> _Kept | None:
 
 
 class Membership:
-    """`peers.members` changes only once it is on the disk."""
+    """`peers.members` changes only once it is on the disk.
+
+    No setting replaces the members on a disk. That takes a later version, which takes a quorum of them.
+    """
 
     def __init__(self, config: StoreConfig, disk: Disk, peers: Peers) -> None:
         self._config = config
         self._disk = disk
         self._peers = peers
         self._lock = asyncio.Lock()
-        self._lists = {frozenset(config.nodes), *(kept.lists if (kept := _read(disk)) else ())}
+        kept = _read(disk)
+        self.origin = Origin(kept.members, kept.address) if kept and kept.members != peers.members else None
+        """While this is set, `peers.members` is what the settings propose, and the node takes no seat."""
+        self._lists = {frozenset(config.nodes), *(kept.lists if kept and not self.origin else ())}
 
     async def follow(self) -> NoReturn:
         while True:
-            heard = newest_members(self._peers.current().values(), self._peers.members)
-            await asyncio.sleep(POLL_S / 2 if await self.adopt(heard) else _RETRY_S)
+            learnt = await self.learn()
+            await asyncio.sleep(POLL_S / 2 if learnt else _RETRY_S)
+
+    async def learn(self) -> bool:
+        own = await self._moved() or self._peers.members
+        return await self.adopt(newest_members(self._peers.current().values(), own))
+
+    async def _moved(self) -> Members | None:
+        """The members that the settings propose, once a quorum of the former ones has come to them."""
+        if not self.origin:
+            return None
+        come = [peer for peer in self._peers.current().values() if peer.members == self._peers.members]
+        former = vacated([self.origin, *(peer.origin for peer in come if peer.origin)])
+        if not (former and (ours := await self._disk.lineage())):
+            return None
+        known = former.version.timeline, self._disk.timelines.promise.number, *(p.promised for p in come)
+        return replace(former.moved(self._config.nodes, max(known)), system=ours.system)
 
     async def adopt(self, members: Members) -> bool:
         async with self._lock:
             if members.version <= self._peers.members.version:
+                return True
+            if self.origin and members.version < self.origin.members.version:
                 return True
             if (ours := await self._disk.lineage()) and members.system not in ("", ours.system):
                 log.error(RIVALS)
@@ -76,13 +95,13 @@ class Membership:
             return await self._keep(members)
 
     async def confirm(self, member: Member) -> None:
-        """Records a list that comes from the settings, once it has led to a primary."""
+        """Records the first list, which comes from the settings, once it has led to a primary."""
         while not (member.reign or member.source):  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         while True:
             async with self._lock:
                 members, kept = self._peers.members, await asyncio.to_thread(_read, self._disk)
-                if (kept and kept.members == members) or await self._keep(members):
+                if kept or await self._keep(members):
                     return
             await asyncio.sleep(_RETRY_S)
 
@@ -116,7 +135,7 @@ class Membership:
 
     async def _keep(self, members: Members) -> bool:
         self._lists |= {frozenset(members.addresses(each)) for each in (members.voters, members.wanted)}
-        kept = _Kept(members, frozenset(self._lists), members.index(self._config.node) is None)
+        kept = _Kept(members, frozenset(self._lists), self._config.node)
         try:
             await asyncio.to_thread(write_private, self._disk.members, msgspec.json.encode(kept))
             if members.drops(self._peers.members):
@@ -125,6 +144,7 @@ class Membership:
             log.error("this node cannot record a change of members", reason=str(error))
             return False
         self._peers.follow(members)
+        self.origin = None
         voters, wanted = (",".join(sorted(members.addresses(n))) for n in (members.voters, members.wanted))
         step = "joint" if members.joint else "learning" if members.changing else "settled"
         log.info("members", step=step, voters=voters, wanted=wanted)

@@ -6,6 +6,7 @@ import random
 import secrets
 import shutil
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 import structlog
@@ -21,6 +22,7 @@ from enbanc.replica.postgres.programs import Process
 
 _SEATS_S = 2.0
 _REPEAT_S = 30.0
+_NO_MEMBER = "This node is no member: take it in with `enbanc store members`, or stop it."
 
 log = structlog.get_logger()
 
@@ -48,11 +50,11 @@ class Seating:
         running = self._seats.intersection(self._running())
         return min(running) if running and len(running) == len(self._seats) // 2 else None
 
-    async def index(self) -> int:
+    async def index(self, moving: Callable[[], object]) -> int:
         """Waits until this node is a member."""
-        while (index := self._peers.members.index(self._config.node)) is None:
+        while (index := self._peers.members.index(self._config.node)) is None or moving():
             self.status = Status(name=self._config.name, role="waiting")
-            self._refuse("This node is no member: take it in with `enbanc store members`, or stop it.")
+            self._refuse(fitness.MOVING if moving() else _NO_MEMBER)
             await asyncio.sleep(POLL_S)
         return index
 

@@ -22,6 +22,10 @@ OTHER_NODES = (
     "The store nodes were not all started with the same `nodes`: "
     "correct that list, or take a new node in with `enbanc store members`."
 )
+MOVING = (
+    "A store node has a new list of `nodes`, and waits until most of the former members' disks have it too: "
+    "start those with it, or put the former list back and use `enbanc store members`."
+)
 TOO_OLD = (
     "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
     "upgrade all three. The newer ones wait until then."
@@ -91,6 +95,7 @@ def problems(statuses: Statuses) -> list[str]:
     causes = [OTHER_NODES] * any(
         each and each.version == CONFIGURED and each != members for each in configured
     )
+    causes += [MOVING] * any(status.origin for status in statuses.values())
     causes += [TOO_OLD] * any(status.too_old for status in statuses.values())
     causes += [_STRAY_SEAT] * any(status.stray_seats for status in statuses.values())
     effects = []

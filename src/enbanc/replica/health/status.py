@@ -16,7 +16,7 @@ from cryptography import x509
 from enbanc.config import ConfigError
 from enbanc.replica.archive.state import ArchiveState, OffsiteState
 from enbanc.replica.config import Port, endpoint
-from enbanc.replica.election.members import CONFIGURED, Members
+from enbanc.replica.election.members import CONFIGURED, Members, Origin
 from enbanc.replica.election.rules import EMPTY, Position, Vote
 from enbanc.replica.health.pulse import DiskState
 from enbanc.replica.integrity.outcomes import Seal
@@ -48,6 +48,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     address: str = ""
     members: Members | None = None
     """As its disk has them."""
+    origin: Origin | None = None
+    """Set while its disk belongs to other members. Those above are then only its settings."""
     stray_seats: int = 0
     """How many seats in its etcd cluster belong to none of those."""
     leads: str = ""
