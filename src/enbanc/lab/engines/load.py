@@ -11,9 +11,6 @@ import msgspec
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.engines.servers import Server
 
-OUTPUT = 96
-"""The tokens that each session writes."""
-
 
 class Speed(NamedTuple):
     """In written tokens a second."""
@@ -24,19 +21,19 @@ class Speed(NamedTuple):
     """Of the first session, after its first token."""
 
 
-async def speed(server: Server, prompts: Sequence[list[int]]) -> Speed:
+async def speed(server: Server, prompts: Sequence[list[int]], output: int) -> Speed:
     headers, patience = {"Authorization": f"Bearer {server.key}"}, aiohttp.ClientTimeout(3600)
     async with aiohttp.ClientSession(server.url, headers=headers, timeout=patience) as client:
         start = time.perf_counter()
-        writing = await asyncio.gather(*(_writing_s(client, server, prompt) for prompt in prompts))
-        return Speed(len(prompts) * OUTPUT / (time.perf_counter() - start), (OUTPUT - 1) / writing[0])
+        writing = await asyncio.gather(*(_writing_s(client, server, prompt, output) for prompt in prompts))
+        return Speed(len(prompts) * output / (time.perf_counter() - start), (output - 1) / writing[0])
 
 
-async def _writing_s(client: aiohttp.ClientSession, server: Server, prompt: list[int]) -> float:
+async def _writing_s(client: aiohttp.ClientSession, server: Server, prompt: list[int], output: int) -> float:
     request = {
         "model": "enbanc",
         "prompt": prompt,
-        "max_tokens": OUTPUT,
+        "max_tokens": output,
         "ignore_eos": True,
         "temperature": 0.7,
     }
@@ -51,6 +48,6 @@ async def _writing_s(client: aiohttp.ClientSession, server: Server, prompt: list
                 written = (event.get("usage") or {}).get("completion_tokens", written)
                 if any(choice["text"] or choice["finish_reason"] for choice in event.get("choices", ())):
                     times.append(time.perf_counter())
-    if written != OUTPUT:
-        raise ClusterError(f"{server.url} wrote {written} tokens of {OUTPUT}")
+    if written != output:
+        raise ClusterError(f"{server.url} wrote {written} tokens of {output}")
     return times[-1] - times[0]

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import Literal
 
 import torch
 import transformers
@@ -13,7 +14,7 @@ from enbanc.lab.fine_tunes import fetch
 from enbanc.models.hf.quantize import quantize
 from enbanc.models.train import new_folder
 
-MODELS = ("135M", "360M", "8B-slice")
+Name = Literal["135M", "360M", "8B-slice"]
 _SLICE = {
     "hidden_size": 4096,
     "intermediate_size": 14336,
@@ -34,13 +35,13 @@ _LEFT_OUT = (
 )
 
 
-def original(model: str) -> Path:
+def original(model: Name) -> Path:
     """A SmolLM2 (by Hugging Face, Apache-2.0), or four random layers of Llama-3.1-8B's shape."""
     home = cache_home() / "engines" / model
-    if model != MODELS[-1]:
+    if model != "8B-slice":
         return fetch(f"HuggingFaceTB/SmolLM2-{model}-Instruct", home)
     if not (home / "base").exists():
-        config = transformers.AutoConfig.from_pretrained(small := original(MODELS[0]), **_SLICE)
+        config = transformers.AutoConfig.from_pretrained(small := original("135M"), **_SLICE)
         torch.manual_seed(0)
         with new_folder(home / "base") as partial:
             transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(
@@ -50,7 +51,7 @@ def original(model: str) -> Path:
     return home / "base"
 
 
-def ours(model: str, bits: int) -> Path:
+def ours(model: Name, bits: int) -> Path:
     base = original(model)
     if not (folder := base if bits == 16 else base.with_name(f"{bits}-bits")).exists():
         with new_folder(folder) as partial:
@@ -58,7 +59,7 @@ def ours(model: str, bits: int) -> Path:
     return folder
 
 
-def theirs(model: str, precision: str) -> Path:
+def theirs(model: Name, precision: str) -> Path:
     from enbanc.lab.engines.llama_cpp import convert  # needs the package `gguf`
 
     if not (file := original(model).with_name(f"{precision}.gguf")).exists():
