@@ -57,3 +57,6 @@ Three stand-in firms, the slowest at 200 µs a token, and Word files made of a l
 
 An exact number from the gateway would not have been enough on the page: she cuts before she has typed her own words, and the preview did not send her length limit.
 It now does, and the page adds 200 words while her field is empty.
+
+A draft that she starts during the reading waits at its coordinator, so no firm reported on it and the progress vanished just when she was waiting.
+It is now given its prefill's figures, if one coordinator has both (`coordinator/prefix_cache/followers.py`).

@@ -14,6 +14,7 @@ from weakref import WeakSet
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement.states import Event
+from enbanc.coordinator.prefix_cache.followers import with_followers
 from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.coordinator.timing.stints import Stints
 from enbanc.domain.events import Reading
@@ -92,7 +93,8 @@ class OwnedSessions:
         }
 
     def reading(self) -> dict[str, Reading]:
-        return {name: each for panel in self._panels for name, each in panel.engine.reading().items()}
+        own = {name: each for panel in self._panels for name, each in panel.engine.reading().items()}
+        return with_followers(own, [draft.session for draft in self.held.values() if not draft.tokens])
 
     def epochs(self) -> dict[str, int]:
         return {name: draft.session.epoch for name, draft in self.held.items()}
