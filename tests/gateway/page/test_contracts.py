@@ -156,3 +156,15 @@ async def test_a_slow_draft_says_why_once_it_has_ended(
     await page.goto(f"{rig.url}/#/draft/{quick}")
     await expect(page.locator("#opening")).to_have_text("Quick words")
     await expect(said).to_have_count(0)
+
+
+async def test_a_slow_search_for_names_shows_its_progress_and_outlasts_a_cut(page: Page, rig: Rig) -> None:
+    steps = '{"searched":0,"length":0}', '{"searched":3,"length":10}'
+    cut = "".join(f"event: progress\ndata: {step}\n\n" for step in steps)
+    await page.route("**/v1/masks", lambda route: route.fulfill(body=cut, content_type="text/event-stream"))
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("Opening words").fill("The fees")
+    await expect(page.locator("#finding")).to_contain_text("30%")
+    await page.unroute("**/v1/masks")
+    await expect(page.locator("#outgoing")).to_have_text("The fees")
+    await expect(page.locator("#finding")).to_be_hidden()

@@ -7,6 +7,8 @@ import { explain, retrying } from "./refusals.js";
 import { postSlowly } from "./stream.js";
 
 const TYPING_MS = 400;
+/** Characters. A notice about fewer would only move the terms from under her pointer. */
+const MOMENTS_WORK = 5000;
 const FINDING = "Finding names, addresses and amounts";
 
 export const outgoing = ({ prompt, messages = [] }) => messages.map(({ content }) => content).join("\n\n") || prompt;
@@ -151,7 +153,9 @@ export class Masking {
   async #fetch(body, signal) {
     const problem = byId("masking-problem");
     const onProgress = ({ searched, length }) => {
-      say(byId("finding"), `${FINDING}: ${percent(searched / length, 0)}. No firm gets anything meanwhile.`, "busy", searched / length);
+      if (!length || (this.#shown && length - searched < MOMENTS_WORK)) return;
+      const done = searched / length;
+      say(byId("finding"), `${FINDING}: ${percent(done, 0)}. No firm gets anything meanwhile.`, "busy", done);
     };
     try {
       const masking = await persist(() => preview(this.#api, body, signal, onProgress), signal, retrying(problem));
