@@ -23,6 +23,8 @@ _LEAST_TOKEN_S = 1e-9
 """So that a backlog shows before any pass has been timed."""
 _SILENT_S = 0.4
 """A server whose work has no room still answers this often."""
+_STALL_S = 0.15
+"""After a pass that wrote and was this late, the next writes too."""
 _NO_NODES = np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.int64)
 
 
@@ -59,7 +61,7 @@ class Batcher:
         """Set it to have the coordinators move this server's sessions to the firm's others."""
         self.lacks_room = False
         """Whether work waits although there is no pass. `plan` should then be called now and again."""
-        self._wrote_at, self._has_finished = 0.0, False
+        self._wrote_at, self._has_finished, self._is_catching_up = 0.0, False, False
         self._running: tuple[Pass, float] | None = None
         """The pass under way, and when it began."""
 
@@ -194,7 +196,12 @@ class Batcher:
     def end_pass(self, now: float) -> None:
         if self._running:
             (work, started), self._running = self._running, None
-            self.meter.record(work.effort, lasted_s := now - started)
+            if (lasted_s := now - started) > _STALL_S and self.long_reads.queue and not self._is_catching_up:
+                self._is_catching_up = work.writes and lasted_s > self.meter.lasts_s(work.effort) + _STALL_S
+                self.long_reads.is_turn &= not self._is_catching_up
+            else:
+                self._is_catching_up = False
+            self.meter.record(work.effort, lasted_s)
             self.meter.apportion(work.effort, lasted_s, writes=work.writes)
 
     def _share(

@@ -18,6 +18,13 @@ from enbanc.worker.pool import Pool
 _TURN_S = 0.8
 
 
+def _reluctance(excess: int, held: tuple[int, int, Mirror, int]) -> tuple[int, bool, float]:
+    """Of each kind, one that is just enough goes first. One that writes goes later the more urgent it is."""
+    kind, size, mirror, slot = held
+    urgency = mirror.urgencies[slot] if kind == WRITING else 1
+    return kind, size < excess, (abs(size - excess) + 64 * DRAFTS) * urgency
+
+
 class Parking:
     """For the planning of one pass."""
 
@@ -63,7 +70,7 @@ class Parking:
         return sum(int(each.tokens @ (each.kinds == WRITING)) for each in ready)
 
     def _clear(self, pool: Pool, tokens: int, dearest: int, own: int = 0) -> bool:
-        """Of each kind, the shortest that is enough goes, or else the longest. One text alone always fits."""
+        """One text alone always fits."""
         if (excess := self._used[pool] + tokens - pool.tokens) <= 0:
             return True
         held = [
@@ -77,7 +84,7 @@ class Parking:
         if sum(each[1] for each in held) < min(excess, self._used[pool] - own):
             return False
         while excess > 0 and held:
-            chosen = min(held, key=lambda each: (each[0], each[1] < excess, abs(each[1] - excess)))
+            chosen = min(held, key=partial(_reluctance, excess))
             held.remove(chosen)
             _, size, mirror, slot = chosen
             self._caches.add_chores([partial(pool.park, *mirror.park(slot))])

@@ -95,6 +95,8 @@ def _review(
             place["excused_home"] = place["excused_copy"] = NONE
             if place["home"] == NONE:
                 continue
+            if session["long"] and slots[slot]["size"] == session["first_size"]:
+                _avoid_stall(place, row, session)
             home, copy = row[place["home"]], place["copy"]
             has_read = home["warm"] and home["serial"] >= place["since"]
             if has_read and home["health"] <= (Health.LATE if _are_linked(row, place) else Health.PROMPT):
@@ -117,6 +119,18 @@ def _review(
                 place["copy"] = NONE
             _cast(place, row, few, session["long"], roles[firm, :, slot], sources[firm, :, slot])
     return roles, sources
+
+
+@lean_kernel
+def _avoid_stall(place: np.void, row: Records, session: np.void) -> None:
+    """A long text that has yet to be served is as near at its other server, unless it is being read."""
+    stalled, unread = row[place["home"]]["health"] == Health.STALLED, session["unread_at"] > -np.inf
+    if stalled and not (
+        place["since"] > place["proven"] or unread or place["omissions"] or place["least_cap"]
+    ):
+        other = next_in_line(row, session, place["home"])
+        if other != NONE and place["copy"] == other and row[other]["health"] <= Health.LATE:
+            place["home"], place["copy"] = other, place["home"]
 
 
 @lean_kernel
@@ -243,6 +257,7 @@ class Homes:
             size >= self._tuning.long_text,
             0,
             -np.inf,
+            size,
             self._now,
         )
         wanted = self._preferred(slot, size, room.servers) if self._sessions[slot]["long"] else ()

@@ -6,6 +6,7 @@ coordinator finds a contract again with no directory, and still has a choice. Se
 
 import numpy as np
 
+from enbanc.coordinator.placement.health import Health
 from enbanc.coordinator.placement.loads import costs
 from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.forest.trees import NONE
@@ -19,6 +20,7 @@ SESSION = np.dtype(
         ("long", np.bool_),
         ("unread", np.int64),  # what some firm has lately said that it has yet to read of a long text
         ("unread_at", np.float64),  # when that was last so
+        ("first_size", np.int64),
         ("moved_at", np.float64),
     ]
 )
@@ -63,7 +65,9 @@ def preferred(servers: Records, sessions: Records, slot: int, size: int, tuning:
     """A new slot's two servers at each firm, in two rows, the better home first."""
     pairs, cold = _pairs(servers, sessions, slot)
     each = _at(_burdens(servers, size, 0, tuning), pairs)
-    turned = _together(each[0] - each[1], 0, tuning) & (pairs[1] != NONE) & ~cold
+    stalled = _at(servers["health"], pairs) >= Health.STALLED
+    better = np.where(stalled[0] == stalled[1], _together(each[0] - each[1], 0, tuning), stalled[0])
+    turned = better & (pairs[1] != NONE) & ~cold
     return np.where(turned, pairs[::-1], pairs)
 
 
