@@ -58,7 +58,7 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
         )
         panel.engine.open("s", prompt, 0, settings, 0)
         sharing.opened(session, panel, [])
-        position = Affinity.of(panel.engine.states.entries["s"].tagged.tags[0], 0, Tuning()).position
+        position = Affinity.of(panel.engine.states.entries["s"].key, 0, Tuning()).position
         owners.add(owner := feeds.choose(entry.id, affinity_of(affinities.ticket(new(word, 2 * LONG_RUN)))))
         assert spans[owner].start <= position < spans[owner].end
     assert owners == spans.keys()

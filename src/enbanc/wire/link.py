@@ -151,7 +151,7 @@ class ServerReport(msgspec.Struct, tag=2):
     read_apart: _Count = 0
     """The part of `read` that had passes of its own."""
     unread: dict[Int64, tuple[_Count, _Seconds]] = {}
-    """By handle, for this coordinator's long reads: the tokens that are read, and the time to the end."""
+    """By handle, for this coordinator's long reads: the tokens that are read, and the time left, or 0."""
 
 
 class Serve(msgspec.Struct, tag=3):

@@ -159,6 +159,8 @@ class Batcher:
     def _read_long(self, parking: Parking, now: float) -> Pass | None:
         work = Pass(self._disclosure, writes=False)
         for text, size in (chosen := self.long_reads.choose(parking, now)):
+            if self._caches.lend(text.mirror, text.slot):  # It now needs more room than was made.
+                continue
             reads = np.zeros(len(text.mirror.mine), np.int64)
             reads[text.slot] = size
             self._read(work, text.mirror, reads, [text.slot])

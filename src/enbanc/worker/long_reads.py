@@ -91,10 +91,10 @@ class LongReads:
         return chosen
 
     def progress(self, mirror: Mirror) -> dict[int, tuple[int, float]]:
-        """By handle, the tokens that are read and the seconds until all will be."""
+        """By handle, the tokens that are read and the seconds until all will be, or 0 if unknown."""
         found, wait_s = {}, 0.0
         for text in self.queue:
-            wait_s += text.left_s * self._stretch
+            wait_s += text.left_s * self._stretch * self._meter.is_sure
             if text.mirror is mirror:
                 found[int(mirror.forest.slots[text.slot]["handle"])] = text.read, min(wait_s, 3600.0)
         return found

@@ -12,7 +12,7 @@ import numpy as np
 
 from enbanc.wire.leases import DRAFTS
 from enbanc.worker.cache import Caches
-from enbanc.worker.mirror import READING, WRITING, Mirror
+from enbanc.worker.mirror import READING, TAIL, WRITING, Mirror
 from enbanc.worker.pool import Pool
 
 _TURN_S = 0.8
@@ -32,6 +32,12 @@ class Parking:
         self._caches, self._now = caches, now
         pools = {mirror: caches.pool(mirror.model.fingerprint) for mirror in mirrors}
         self._pools = {mirror: pool for mirror, pool in pools.items() if pool and pool.parking}
+        for mirror in self._pools:  # States arrive between passes, when no room is made for them.
+            slots = mirror.forest.slots
+            for slot in np.flatnonzero(
+                mirror.waits & ~mirror.parked & (slots["size"] - slots["read"] > TAIL)
+            ):
+                self._park(mirror, int(slot))
         self._ready = {mirror: mirror.ready(long) for mirror in self._pools}
         self._used = Counter[Pool]()
         for mirror, pool in self._pools.items():
@@ -65,6 +71,9 @@ class Parking:
         """Whether a session may take the room of others that write. Each exchange costs a restoring."""
         return bool(mirror.mine[slot] and not self._now < mirror.clocks[slot]["parked_at"] + _TURN_S)
 
+    def _park(self, mirror: Mirror, slot: int) -> None:
+        self._caches.add_chores([partial(self._pools[mirror].park, *mirror.park(slot))])
+
     def _writing(self, pool: Pool) -> int:
         ready = (each for mirror, each in self._ready.items() if self._pools[mirror] is pool)
         return sum(int(each.tokens @ (each.kinds == WRITING)) for each in ready)
@@ -87,7 +96,7 @@ class Parking:
             chosen = min(held, key=partial(_reluctance, excess))
             held.remove(chosen)
             _, size, mirror, slot = chosen
-            self._caches.add_chores([partial(pool.park, *mirror.park(slot))])
+            self._park(mirror, slot)
             self._ready[mirror].tokens[slot], mirror.clocks[slot]["parked_at"] = 0, self._now
             self._used[pool] -= size
             excess -= size

@@ -1,7 +1,7 @@
 """The engine's step: verify what has come, let the policy plan, and send."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, KeysView, Sequence
 
 import numpy as np
@@ -139,20 +139,11 @@ class Engine:
         return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
 
     def reading(self) -> dict[str, Reading]:
-        """The sessions whose long prompts some firm says that it has yet to read.
-
-        Those with one start are as far as the furthest, since they borrow what it reads.
-        """
-        texts, slots, kin = self._dispatch.progress.texts(), self._editor.forest.slots, defaultdict(list)
-        for entry in self.states[State.RUNNING].values() if texts else ():
+        """The sessions whose long prompts some firm says that it has yet to read."""
+        texts, slots, found = self._dispatch.progress.texts(), self._editor.forest.slots, {}
+        for name, entry in self.states[State.RUNNING].items() if texts else ():
             if len(entry.tokens) == entry.prompt and (told := texts.get(int(slots[entry.slot]["handle"]))):
-                kin[entry.key if entry.tagged else entry.session].append((entry, told))
-        found: dict[str, Reading] = {}
-        for sessions in kin.values():
-            read, wait_s = max(told for _, told in sessions)
-            found |= {
-                x.session: Reading(min(read, x.prompt), x.prompt, math.ceil(wait_s)) for x, _ in sessions
-            }
+                found[name] = Reading(min(told[0], entry.prompt), entry.prompt, math.ceil(told[1]) or None)
         return found
 
     def use_drafter(self, drafter: Drafter | None) -> None:

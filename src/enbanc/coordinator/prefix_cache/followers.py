@@ -17,7 +17,8 @@ def with_followers(reading: dict[str, Reading], unstarted: Sequence[Session]) ->
     for leader in (each for each in unstarted if each.id in reading):
         told = reading[leader.id]
         for other in unstarted:
-            if (other.user, other.roster) == (leader.user, leader.roster) and other.id not in found:
+            behind = other.id not in found or found[other.id].read < told.read
+            if (other.user, other.roster) == (leader.user, leader.roster) and behind:
                 total = len(other.prompt)
                 end = int(_SHARED * max(total, len(leader.prompt)))
                 stretch = slice(max(0, end - _COMPARED), end)
