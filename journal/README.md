@@ -53,6 +53,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 | [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
 | [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
+| [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
+| [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 
 ## The first scheduler
@@ -103,6 +105,13 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [streams](streams.md) | aiohttp serves streams from one list for each session | Yes |
 | [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
 | [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | Yes |
+| [storing-once](storing-once.md) | Long prompts are chunks that one user's sessions share | Yes |
+| [tokenizing-once](tokenizing-once.md) | Where a text can be cut without changing its tokens | Yes |
+| [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
+| [contracts-on-the-page](contracts-on-the-page.md) | Reading ahead is a hidden session | Yes |
+| [slow-drafts](slow-drafts.md) | Sessions' accounts and the status come from the same samples | Yes |
+| [metrics](metrics.md) | The accepting gateway times a session | Yes |
+| [usage](usage.md) | An ending inserts an entry, which gateways add up | Yes |
 | [waiting](waiting.md) | White space keeps requests alive, and one that is sent again takes over its sessions | Yes |
 | [batches](batches.md) | Session ids that spell their file and line make each line run once | Yes |
 | [shares](shares.md) | Users share a gateway's time and memory | Yes |
@@ -136,6 +145,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [takeovers-back-off](takeovers-back-off.md) | Circles of takeovers end, and real ones are no slower | Yes |
 | [inventory](inventory.md) | A read proves that it is whole, and a repair brings back only what the inventory lists | Yes |
 | [shared-damage](shared-damage.md) | A damaged node that no election can do without is reprieved | Yes |
+| [quick-repair](quick-repair.md) | Landmarks in the log, small copies in memory and batched checks | Yes |
 | [offsite](offsite.md) | Unfinished log is shipped in parts, and the archive's key comes from the authority | Yes |
 | [members](members.md) | Members change by a joint step, and a clean restart needs no full set | Yes |
 | [archive](archive.md) | Each store node keeps an archive, in which lost rows are found by bisection | Yes |
@@ -154,6 +164,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive | A record |
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
 | [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it | A record |
+| [starved-ci](starved-ci.md) | Why four tests failed on a starved machine | A record |
 | [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
 | [deployment](deployment.md) | What went wrong in following the deployment guide | A record |
