@@ -29,10 +29,16 @@ Those alternatives were judged and not built.
 | None | 3 | 24.52 | 23.42 | 20.20 | 13.3, 7.6 |
 | `public`, 20 ms and 60 µs | 1 | 28.47 | 27.70 | 23.71 | 10.4, 6.0 |
 | The same | 2 | 29.19 | 27.42 | 23.88 | 10.2, 6.3 |
+| The same | 3 | 28.17 | 27.25 | 23.32 | 10.5, 6.3 |
 | With the first drafter's bars | 1 | 28.32 | 27.64 | 23.40 | 10.4, 6.3 |
 | Garbage: its scores shuffled | 1 | 24.33 | 23.82 | 20.29 | 13.5, 8.1 |
+| None, with a free first drafter in line | 1 | 24.91 | 24.04 | 20.25 | 13.0, 7.8 |
+| `public`, with that | 1 | 26.67 | 25.99 | 22.30 | 11.2, 7.1 |
+| None, with 12 lanes | 1 | 57.05 | 57.32 | 42.09 | 9.0, 3.7 |
+| `public`, with 12 lanes | 1 | 66.50 | 67.60 | 50.74 | 8.1, 2.5 |
 
-It scores 3.2 prefixes for each token written, and has a say in 99% of the tokens. A coordinator's simulated load rises from 0.18 of a core to 0.23, also for garbage, which had a say in 0% of them.
+So the mean gains 16%, and the slowest 1% 15%. It scores 3.2 prefixes for each token written, and has a say in 99% of the tokens. A coordinator's simulated load rises from 0.18 of a core to 0.23, also for garbage, which had a say in 0% of them.
+Garbage may cost 1% through that load; one seed cannot tell. The simulator charges a fixed time for a batch, while growing the trees really took 1.64 ms a batch against 0.92.
 
 The mixture was meant only as a guard, but it also guesses a little better than either drafter. Of a thousand verdicts, weights of 0, 0.5, 0.75 and 1 named 716, 834, 873 and 862 on seed 1, and 732, 843, 872 and 864 on seed 2.
 Garbage gave 718, 326, 103 and 67.
@@ -40,4 +46,6 @@ Garbage gave 718, 326, 103 and 67.
 ## What went wrong
 
 At first only lists that came before the firms' last answer were judged. In a test with one session and idle firms, none did, probably because trees were so wide that each round ended
-outside everything that had been prepared. Late lists now count too while it has no weight. That also shows the limit: with idle firms it has little to add.
+outside everything that had been prepared. Late lists now count too while it has no weight.
+
+From that test we guessed that it would add little with idle firms, and nothing to a drafter in line, which has no tree to show it. Both guesses were wrong: it gave 17% and 7%.
