@@ -71,7 +71,7 @@ class Tuning:
     # Long texts: worker/long_reads.py, placement/pairs.py, journal/long-texts.md
     long_text: float = 4096
     """From this many tokens a text keeps to two servers of each firm, and is read in passes of its own."""
-    turn_s: float = 0.2
+    turn_s: float = 0.22
     least_turn: float = 0.2
     """Such a pass ends at a multiple of the first, and reads for at least the second as a share of it."""
     long_patience_s: float = 30
@@ -87,7 +87,7 @@ class Tuning:
     """A long text is begun or taken up again only where this multiple of its unread part would fit."""
     long_price: float = 0.5
     """A node's bar grows with its cost to this power, since a long text's every round is dear too."""
-    diverted_price: float = 1
+    diverted_price: float = 1.25
     """How far the time that servers give to long reads is left out of a node's price."""
 
     # Copying from the session's own text: policy/copying.py

@@ -81,7 +81,7 @@ class Roles(NamedTuple):
 
 @kernel
 def _review(
-    slots: Records, sessions: Records, places: Records, servers: Records, prices: F64, few: bool
+    slots: Records, sessions: Records, places: Records, servers: Records, prices: F64, few: bool, serial: int
 ) -> tuple[U8, U8]:
     """Add and drop copies. Returns the `Roles`.
 
@@ -96,7 +96,7 @@ def _review(
             if place["home"] == NONE:
                 continue
             if session["long"] and slots[slot]["size"] == session["first_size"]:
-                _avoid_stall(place, row, session)
+                _avoid_stall(place, row, session, serial)
             home, copy = row[place["home"]], place["copy"]
             has_read = home["warm"] and home["serial"] >= place["since"]
             if has_read and home["health"] <= (Health.LATE if _are_linked(row, place) else Health.PROMPT):
@@ -122,7 +122,7 @@ def _review(
 
 
 @lean_kernel
-def _avoid_stall(place: np.void, row: Records, session: np.void) -> None:
+def _avoid_stall(place: np.void, row: Records, session: np.void, serial: int) -> None:
     """A long text that has yet to be served is as near at its other server, unless it is being read."""
     stalled, unread = row[place["home"]]["health"] == Health.STALLED, session["unread_at"] > -np.inf
     if stalled and not (
@@ -131,6 +131,7 @@ def _avoid_stall(place: np.void, row: Records, session: np.void) -> None:
         other = next_in_line(row, session, place["home"])
         if other != NONE and place["copy"] == other and row[other]["health"] <= Health.LATE:
             place["home"], place["copy"] = other, place["home"]
+            place["since"], place["proven"] = serial, serial + 1
 
 
 @lean_kernel
@@ -302,7 +303,9 @@ class Homes:
             prices = (means_s + 1e-9) / self._tuning.copy_reading_s
         few = int(np.count_nonzero(sizes) + sizes.sum() // (8 * self._tuning.long_text)) < FEWEST_SESSIONS
         copies = self._places["copy"].copy() if is_limited(servers) else None
-        roles = Roles(*_review(slots, self._sessions, self._places, servers, prices, few))
+        roles = Roles(
+            *_review(slots, self._sessions, self._places, servers, prices, few, self._editor.serial)
+        )
         if copies is not None:
             trim_copies(slots, self._places, copies, servers, *roles)
         return roles
