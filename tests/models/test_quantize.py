@@ -1,5 +1,6 @@
 """Integer weights, from the command that writes them to the bits that they give."""
 
+import json
 import os
 import resource
 import subprocess
@@ -14,6 +15,7 @@ from enbanc.models.card import ModelError, load_tokenizer
 from enbanc.models.check import check
 from enbanc.models.firms import load_model
 from enbanc.models.probe import probe
+from tests.models.families import FAMILIES
 from tests.models.tiny import TEXT, add_conventions, save_adapter, save_tiny
 
 torch = pytest.importorskip("torch")
@@ -97,6 +99,25 @@ def test_what_cannot_be_converted_is_refused_and_leaves_nothing(converted, tmp_p
         result = quantize(folder, tmp_path / "again")
         assert (result.exit_code, cause in result.output) == (1, True)
     assert {path.name for path in tmp_path.iterdir()} == {"plain", "out", "odd"}
+
+
+def test_mxfp4_is_refused_by_its_name(tmp_path):
+    from safetensors.torch import load_file, save_file
+
+    sizes = {"hidden_size": 64, "intermediate_size": 64}
+    save_tiny(folder := tmp_path / "mxfp4", "gpt_oss", **FAMILIES["gpt_oss"] | sizes)
+    tensors = load_file(folder / "model.safetensors")
+    for name in [name for name in tensors if "experts" in name and name.endswith("_proj")]:
+        experts, inputs, outputs = tensors.pop(name).shape
+        tensors[f"{name}_blocks"] = torch.ones((experts, outputs, inputs // 32, 16), dtype=torch.uint8)
+        tensors[f"{name}_scales"] = torch.full((experts, outputs, inputs // 32), 120, dtype=torch.uint8)
+    save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+    config = json.loads((folder / "config.json").read_bytes())
+    (folder / "config.json").write_text(
+        json.dumps(config | {"quantization_config": {"quant_method": "mxfp4"}})
+    )
+    result = quantize(folder, tmp_path / "out")
+    assert (result.exit_code, "as mxfp4" in result.output) == (1, True), result.output
 
 
 def test_a_write_that_fails_is_explained_and_leaves_nothing(converted, tmp_path):

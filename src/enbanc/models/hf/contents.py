@@ -58,6 +58,11 @@ def require_own_class(folder: Path, loaded: str) -> None:
         )
 
 
+def quant_method(folder: Path) -> str | None:
+    """That of Transformers' own `quantization_config`, in a folder that loads."""
+    return (_settings(folder / _CONFIG).get(_QUANTIZATION_KEYS[0]) or {}).get("quant_method")
+
+
 def require_quantization_applied(folder: Path, files: list[Path]) -> None:
     """Only Transformers' own `quantization_config` is ever applied, and only for a method that it knows."""
     settings = _settings(folder / _CONFIG)

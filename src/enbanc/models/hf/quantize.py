@@ -12,7 +12,7 @@ from torch import Tensor
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.card import TOKENIZER, ModelError, backend_of, load_tokenizer
 from enbanc.models.hf.blocks import CODES, SCALES, Form
-from enbanc.models.hf.contents import INDEX, weight_files
+from enbanc.models.hf.contents import INDEX, UNQUANTIZE, quant_method, weight_files
 from enbanc.models.hf.graph import LOOK_UP
 from enbanc.models.hf.integer import BLOCK
 from enbanc.models.hf.lazy import Entry, Lazy, tensors_of
@@ -59,6 +59,8 @@ def _forms(folder: Path, bits: int) -> dict[Entry, Form]:
     size = load_tokenizer(folder).vocabulary.size
     forms: dict[Entry, Form] = {}
     network = load_network(folder, size, native_tables=False)
+    if method := quant_method(base_of(folder)):
+        raise ModelError(f"{base_of(folder)} is quantized already, as {method}: first {UNQUANTIZE}")
     tables = {
         step.weights.columns for step in network.graph.steps if step.weights and step.operation == LOOK_UP
     }
