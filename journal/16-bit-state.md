@@ -11,7 +11,8 @@ a choice of experts, so it is worth keeping small. Rounding is done in integers.
 A token reads its own keys as they were stored, so a restored cache equals a fresh one.
 
 The first draft turned a value beyond 65,504 into NaN. One odd prompt could then have failed a whole pass, and paused every firm. Such a value is now clipped, and
-`enbanc worker check` fails a model that this harms.
+`enbanc worker check` fails a model that this harms. The check reads only a few short texts, so a pass also counts the tokens that it clips, and the worker logs them
+at the first and at each doubling.
 
 | On held-out legal text | SmolLM2-135M-Instruct, 2,000 positions | Granite 3.1 1B-A400M (experts), 1,000 |
 | --- | --- | --- |

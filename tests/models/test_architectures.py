@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from structlog.testing import capture_logs
 
 from enbanc.models.base import STRETCH, Stretches
 from enbanc.models.card import ModelError
@@ -92,14 +93,23 @@ def test_it_passes_the_worker_check(tmp_path, family):
     assert {"same as Transformers", "same from a twin's states"} <= {finding.name for finding in findings}
 
 
-def test_the_check_fails_a_model_whose_values_are_too_large_for_float16(tmp_path):
+def test_values_too_large_for_float16_are_logged_and_fail_the_check(tmp_path):
+    def logged():
+        with capture_logs() as logs:
+            model = load_model(tmp_path)  # It scores 48 tokens.
+            for size in range(1, 41):
+                model.probabilities(0, TEXT[:size])
+        return [log["tokens"] for log in logs if "clipped" in log["event"]]
+
     network = save_tiny(tmp_path)
+    assert logged() == []
     attention = network.model.layers[0].self_attn
     attention.v_proj.weight *= 2**20
     attention.o_proj.weight /= 2**20
     network.save_pretrained(tmp_path)
     finding = next(finding for finding in check(tmp_path) if "Transformers" in finding.name)
     assert "do not fit float16" in finding.detail
+    assert logged() == [48, 64]
 
 
 def test_dynamic_scaling_never_begins_within_the_context(tmp_path):

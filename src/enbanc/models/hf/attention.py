@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from enbanc.decoding.arrays import F32, I64
 from enbanc.jit import inline_kernel, lean_kernel
-from enbanc.models.hf.half import HALF, narrowed
+from enbanc.models.hf.half import HALF, LARGEST, narrowed
 from enbanc.models.hf.maths import TANH, apply, softmax
 from enbanc.models.hf.matmul import FLOAT16, FLOAT32, PANEL, multiply
 from enbanc.models.hf.native import FLOAT, copy, floats, halves, integers, words
@@ -32,6 +32,7 @@ ROW = np.dtype(
         ("parents", np.int64),  # the address of the parents of the slots after those
         ("width", np.int64),  # of that cache's elements
         ("long", np.int64),  # whether that cache's text takes LongRoPE's long factors
+        ("clipped", np.int64),  # the pass counts its keys and values that are too large for float16
     ]
 )
 """One token of a forward pass."""
@@ -78,10 +79,12 @@ def _exchange(pages: int, width: int, slot: int, layer: I64, keys: int, values: 
 
 
 @lean_kernel
-def _narrow(source: int, target: int, size: int) -> int:
-    wide, narrow = floats(source, size), halves(target, size)
+def _narrow(row: np.void, source: int, target: int, size: int) -> int:
+    wide, narrow, clipped = floats(source, size), halves(target, size), 0
     for at in range(size):
         narrow[at] = narrowed(wide[at])
+        clipped += abs(wide[at]) > np.float32(LARGEST)
+    row["clipped"] += clipped
     return target
 
 
@@ -89,8 +92,8 @@ def _narrow(source: int, target: int, size: int) -> int:
 def store(row: np.void, layer: I64, keys: int, values: int, scratch: int) -> None:
     """Keep the float32 keys and values at these addresses. Their own token reads them as they are kept."""
     if row["width"] == HALF:
-        keys = _narrow(keys, scratch, layer[1] * layer[2])
-        values = _narrow(values, scratch + layer[1] * layer[2] * HALF, layer[1] * layer[3])
+        keys = _narrow(row, keys, scratch, layer[1] * layer[2])
+        values = _narrow(row, values, scratch + layer[1] * layer[2] * HALF, layer[1] * layer[3])
     _exchange(row["pages"], row["width"], row["slot"], layer, keys, values, True)
 
 

@@ -114,7 +114,7 @@ class Cache:
         self._make_room()
         parents, tokens, positions = np.array(self._drafts, np.int64).reshape(-1, 3).T
         self._parents, first = parents.copy(), len(self._trunk)
-        rows, drafted = np.empty(len(slots), ROW), slots >= first
+        rows, drafted = np.zeros(len(slots), ROW), slots >= first
         rows["token"], rows["position"] = self._trunk[np.minimum(slots, first - 1)], slots
         drafts = slots[drafted] - first
         rows["token"][drafted], rows["position"][drafted] = tokens[drafts], positions[drafts]

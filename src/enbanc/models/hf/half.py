@@ -11,6 +11,7 @@ from enbanc.models.hf.vectors import FEATURES, FLOATS, LANES, WORDS, Code
 
 HALF = 2
 """Bytes."""
+LARGEST = 65504.0
 _IN_HARDWARE = "+f16c" in FEATURES or platform.machine() in ("aarch64", "arm64")
 
 

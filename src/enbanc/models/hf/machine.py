@@ -9,6 +9,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
+import structlog
 
 from enbanc.decoding.arrays import F32, I64, Records
 from enbanc.jit import lean_kernel
@@ -184,7 +185,7 @@ class Run(NamedTuple):
 class Machine:
     def __init__(self, graph: Graph, size: int, threads: int) -> None:
         self._program, self._memory = lay_out(graph, ROWS, threads)
-        self._size = size
+        self._size, self._clipped = size, 0
         self._group = max(layer.heads // layer.shared_heads for layer in graph.layers)
         self._value_size = max(layer.value_size for layer in graph.layers)
         instructions = self._program.instructions
@@ -219,9 +220,20 @@ class Machine:
             _work(
                 self._program, rows, *selections, out, counters, threads, thread, spaces[thread].ctypes.data
             )
+            if thread == 0:
+                self._report_clipping(int(np.count_nonzero(rows["clipped"])))
 
         _fill_in(self._program, rows)
         return Run(work, [self.helpers.submit(work, thread) for thread in range(1, threads)], counters, out)
+
+    def _report_clipping(self, tokens: int) -> None:
+        """At the first, and whenever their number has doubled."""
+        before, self._clipped = self._clipped, self._clipped + tokens
+        if self._clipped.bit_length() > before.bit_length():
+            structlog.get_logger().warning(
+                "keys or values too large for float16 were clipped, so scores differ from Transformers'",
+                tokens=self._clipped,
+            )
 
     def _select(self, rows: Records, chosen: I64) -> _Selection:
         caches, most = rows["pages"][chosen].tolist(), max(QUERIES // self._group, 1)
