@@ -54,7 +54,9 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
 | [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
 | [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
+| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes |
 | [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
+| [entropy](entropy.md) | Drafts chosen by chance times entropy gain 0.7% | Not built |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 
 ## The first scheduler
@@ -146,6 +148,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [inventory](inventory.md) | A read proves that it is whole, and a repair brings back only what the inventory lists | Yes |
 | [shared-damage](shared-damage.md) | A damaged node that no election can do without is reprieved | Yes |
 | [quick-repair](quick-repair.md) | Landmarks in the log, small copies in memory and batched checks | Yes |
+| [moving](moving.md) | Moving the store takes a quorum of its disks | Yes |
+| [slow-recovery](slow-recovery.md) | No time limit on a recovery that is working | Yes |
 | [offsite](offsite.md) | Unfinished log is shipped in parts, and the archive's key comes from the authority | Yes |
 | [members](members.md) | Members change by a joint step, and a clean restart needs no full set | Yes |
 | [archive](archive.md) | Each store node keeps an archive, in which lost rows are found by bisection | Yes |

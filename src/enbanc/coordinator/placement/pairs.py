@@ -12,6 +12,7 @@ from enbanc.decoding.arrays import F64, I64, Flags, Records
 from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
 from enbanc.tuning import Tuning
+from enbanc.wire.leases import DRAFTS
 
 SESSION = np.dtype(
     [
@@ -76,6 +77,7 @@ def swaps(servers: Records, places: Records, size: int, unread: int, tuning: Tun
     home, copy = places["home"], places["copy"]
     gains = _at(_burdens(servers, 0, 0, tuning), home) - _at(_burdens(servers, size, unread, tuning), copy)
     able = (home != NONE) & (copy != NONE) & (places["omissions"] == 0) & (places["least_cap"] == 0)
+    able &= _at(servers["held"], home) > size + 2 * DRAFTS  # or it has its home to itself
     able &= (_at(servers["caps"], copy) >= _at(servers["caps"], home)).all(axis=1)
     return np.asarray(_together(np.where(able, gains, 0), tuning.swap_gain, tuning) & able)
 
@@ -90,7 +92,8 @@ def _burdens(servers: Records, size: int, unread: int, tuning: Tuning) -> F64:
     """With one more text. A server that holds its firm's mean, and has nothing to read, has 1."""
     present, held = servers["present"], servers["held"] + size
     mean = servers["held"].sum(axis=1, keepdims=True) / np.maximum(present.sum(axis=1, keepdims=True), 1)
-    reading_s = servers["reading_s"] + unread * (servers["token_s"] + servers["pair_s"] * (size - unread / 2))
+    token_s = (servers["token_s"] + servers["pair_s"] * (size - unread / 2)).max(axis=1, keepdims=True)
+    reading_s = servers["reading_s"] + unread * token_s  # An idle server may never have timed such a text.
     full = held / np.where(servers["ready"] > 0, servers["ready"], np.inf)
     burdens = (held + tuning.long_text) / (mean + tuning.long_text) * np.minimum(costs(servers), 100)
     burdens += tuning.reading_weight * np.log1p(reading_s / tuning.reading_s)
