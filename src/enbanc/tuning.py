@@ -70,7 +70,9 @@ class Tuning:
 
     # Long texts: worker/long_reads.py, placement/pairs.py, journal/long-texts.md
     long_text: float = 4096
-    """From this many tokens a text keeps to two servers of each firm, and is read in passes of its own."""
+    lone_long_text: float = 12_288
+    """A long text keeps to two servers of each firm, and is read in passes of its own. Among short ones it
+    takes the second to be long, since those passes cost them more than a second of ordinary reading would."""
     turn_s: float = 0.22
     least_turn: float = 0.2
     """Such a pass ends at a multiple of the first, and reads for at least the second as a share of it."""
@@ -177,3 +179,7 @@ class Tuning:
     """However many prompts are queued, a pass reads one part in this many of them."""
     linger: float = 0.4
     """A pass waits for the other coordinators' batches for at most this share of a usual pass."""
+
+    def long_among(self, tokens: float, texts: float) -> int:
+        """From how many tokens a text is long, where so many texts have so many in all."""
+        return int(self.long_text if tokens >= texts * self.long_text else self.lone_long_text)

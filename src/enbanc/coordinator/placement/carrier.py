@@ -16,8 +16,6 @@ from enbanc.wire.window import Window
 
 _MOST_SOUGHT = 128
 """In one message."""
-_WORTH_ASKING = 10_000
-"""The bytes from which a server is first asked whether it has a text from the same user's other sessions."""
 
 
 def link_window() -> Window:
@@ -56,7 +54,7 @@ class Carrier:
     def sift(self, opens: Sequence[Open], roles: bytes, tags: Mapping[int, Tagged]) -> list[Open]:
         """Of all the openings that the server lacks, those that go now, less the text that has gone ahead.
 
-        `tags` are by slot.
+        `tags` are those of the long texts, by slot. The server is asked whether it has these already.
         """
         wanted, window = {opening.terms.handle: opening for opening in opens}, self._window
         if (dropped := tuple(self._texts.keys() - wanted.keys())) and self._tell:
@@ -65,7 +63,7 @@ class Carrier:
         ready, sought, kin = [], [], {}
         queued = any(text.sent is not None or not text.has_kin for text in self._texts.values())
         for handle, opening in wanted.items():
-            has_kin = bool(self._tell) and len(opening.prefix) > _WORTH_ASKING and opening.slot in tags
+            has_kin = bool(self._tell) and opening.slot in tags
             if handle in self._texts or queued or has_kin or len(opening.prefix) > window.room:
                 if handle not in self._texts:
                     self._texts[handle] = _Text(opening, has_kin)

@@ -322,7 +322,12 @@ class Dispatch:
         opens, carrier = update.work.opens, held.carrier
         if carrier is None or not (opens or carrier.is_busy):
             return update
-        if (ready := carrier.sift(opens, order.roles, self._tags)) == opens:
+        tags = {
+            x.slot: tagged
+            for x in opens
+            if self._homes.is_long(x.slot) and (tagged := self._tags.get(x.slot))
+        }
+        if (ready := carrier.sift(opens, order.roles, tags)) == opens:
             return update
         if unsent := list({each.slot for each in opens} - {each.slot for each in ready}):
             self._homes.await_texts(unsent, held.server.firm, held.server.server)

@@ -255,7 +255,7 @@ class Homes:
         self._sessions[slot] = (
             key % 2**62 >> 32,
             position,
-            size >= self._tuning.long_text,
+            size >= self._tuning.long_among(slots["size"].sum(), sessions),
             0,
             -np.inf,
             size,
@@ -267,6 +267,9 @@ class Homes:
             if admitted >= self._turn_ends:  # A turn outlasts most of the sessions that it begins with.
                 self._turn, self._turn_ends = self._turn + 1, admitted + 2 * sessions
             self._places["checked"][slot, (self._turn - 1) % _CHECK_TURNS :: _CHECK_TURNS] = True
+
+    def is_long(self, slot: int) -> bool:
+        return bool(self._sessions[slot]["long"])
 
     def recall(self, slot: int, servers: bytes) -> None:
         """A slot that has just been placed had its last token from these servers, one of each firm."""
