@@ -3,7 +3,9 @@ import pytest
 import scipy.special
 
 from enbanc.models.hf import maths
+from enbanc.models.hf.cache import Cache, Shape, page_elements
 from enbanc.models.hf.experts import top
+from enbanc.models.hf.graph import Layer
 from enbanc.models.hf.half import narrowed
 from enbanc.models.hf.integer import BLOCK, ROUNDED, round_input
 from enbanc.models.hf.matmul import column, project
@@ -109,3 +111,17 @@ def test_an_integer_product_is_its_definition_to_the_last_bit(bits):
         np.testing.assert_array_equal(out, steps[:, index] * scales[:, index].repeat(BLOCK))
     left[2, 40], left[3, 40] = np.nan, np.inf
     assert not np.isfinite(integer_product(left[2:4], packed)).any()
+
+
+@pytest.mark.parametrize("sizes", [(8, 8), (64, 64), (24, 80), (12, 8), (8, 5)])
+def test_whole_pages_are_copied_as_their_slots_are_one_by_one(sizes):
+    first = Layer(3, 3, *sizes, 0, 0)
+    shape = Shape.of([first, Layer(2, 1, 16, 40, page_elements([first]), 0)], 2)
+    bits = np.random.default_rng(0).integers(0, 1 << 16, (140, shape.state_elements), np.uint16)
+    slots, caches = np.delete(np.arange(5, 140), 70), [Cache(shape, long=False) for _ in range(2)]
+    for cache, parts in zip(caches, ([slots], slots[:, None]), strict=True):
+        cache.reroot(np.zeros(140, np.int32))
+        for part in parts:
+            cache.write(part, bits[part].view(np.float16))
+    singly = np.concatenate([caches[0].states(part) for part in slots[:, None]])
+    assert singly.tobytes() == caches[1].states(slots).tobytes() == bits[slots].tobytes()

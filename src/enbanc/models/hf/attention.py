@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from enbanc.decoding.arrays import F32, I64
 from enbanc.jit import inline_kernel, lean_kernel
-from enbanc.models.hf.half import HALF, LARGEST, narrowed
+from enbanc.models.hf.half import HALF, LARGEST, SQUARE, copy_square, narrowed, transpose_square
 from enbanc.models.hf.maths import TANH, apply, softmax
 from enbanc.models.hf.matmul import FLOAT16, FLOAT32, PANEL, multiply
 from enbanc.models.hf.native import FLOAT, copy, floats, halves, integers, words
@@ -79,6 +79,25 @@ def _exchange(pages: int, width: int, slot: int, layer: I64, keys: int, values: 
 
 
 @lean_kernel
+def _exchange_page(
+    pages: int, page: int, layer: I64, keys: int, values: int, stride: int, inwards: bool
+) -> None:
+    """The same for all slots of a page of float16, whose keys and values lie `stride` bytes apart."""
+    key_size, value_size, line = layer[2], layer[3], PAGE * HALF
+    for head in range(layer[1]):
+        start = _head_at(pages, HALF, page, layer, head)
+        for slot in range(0, PAGE, SQUARE):
+            for at in range(0, key_size, SQUARE):
+                inside = start + at * line + slot * HALF, line
+                outside = keys + slot * stride + (head * key_size + at) * HALF, stride
+                transpose_square(outside + inside if inwards else inside + outside)
+            for at in range(0, value_size, SQUARE):
+                inside = start + (key_size + at - at % PANEL + slot) * line + at % PANEL * HALF, line
+                outside = values + slot * stride + (head * value_size + at) * HALF, stride
+                copy_square(outside + inside if inwards else inside + outside)
+
+
+@lean_kernel
 def _narrow(row: np.void, source: int, target: int, size: int) -> int:
     wide, narrow, clipped = floats(source, size), halves(target, size), 0
     for at in range(size):
@@ -103,11 +122,23 @@ def exchange_states(pages: int, width: int, slots: I64, layers: I64, states: int
     stride = 0
     for layer in layers:
         stride += layer[1] * (layer[2] + layer[3]) * width
-    for layer in layers:
-        values = states + layer[1] * layer[2] * width
-        for row, slot in enumerate(slots):
-            _exchange(pages, width, slot, layer, states + row * stride, values + row * stride, inwards)
-        states = values + layer[1] * layer[3] * width
+    row = 0
+    while row < len(slots):
+        slot, end = slots[row], row + 1
+        while end < len(slots) and slots[end] == slots[end - 1] + 1 and slots[end] % PAGE:
+            end += 1
+        keys = states + row * stride
+        for layer in layers:
+            values = keys + layer[1] * layer[2] * width
+            if end - row == PAGE and width == HALF and layer[2] % SQUARE == layer[3] % SQUARE == 0:
+                _exchange_page(pages, slot // PAGE, layer, keys, values, stride, inwards)
+            else:
+                for at in range(end - row):
+                    _exchange(
+                        pages, width, slot + at, layer, keys + at * stride, values + at * stride, inwards
+                    )
+            keys = values + layer[1] * layer[3] * width
+        row = end
 
 
 @lean_kernel
