@@ -18,7 +18,7 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.pool import Limits, Pooled
 from enbanc.worker.scorer import Scorer
 from tests.engine import test_twins
-from tests.engine.rig import MadeUp, Rig
+from tests.engine.rig import STEP_S, MadeUp, Rig
 from tests.engine.test_long_texts import Thin
 
 SIZE, SERVERS, ADA, BEN = 5000, 4, 7 << 28, 9 << 28
@@ -181,6 +181,31 @@ def test_a_model_holds_no_more_than_it_may_and_does_nothing_that_is_not_charged(
     assert computed <= charged.tokens and restored > 5 * open_tokens
     # A few tokens of a text that gave way are brought back, but charged as read.
     assert Effort(computed, 0, 0, restored).lasts_s(each_s) <= charged.lasts_s(each_s)
+
+
+def test_a_text_that_waits_for_another_firm_gives_up_its_room():
+    """That firm may hold the second text, and have no room for the first."""
+    firm = Firm(5 * SIZE, servers=1)
+    firm.ask(text(0, 3 * SIZE))
+    firm.rounds(40, without=[1])
+    firm.ask(text(1, 3 * SIZE), BEN)
+    firm.rounds(int(5 / STEP_S), without=[1])
+    assert sum(firm.reads) >= 6 * SIZE - 2
+    firm.assert_ends_right()
+    assert firm.all_models[0].most_held <= 5 * SIZE
+
+
+def test_a_text_without_room_takes_turns_with_a_writer_after_30_s_or_at_once_if_it_is_under_way():
+    firm = Firm(4 * SIZE + 500, servers=1)
+    writer = firm.ask(text(0), BEN, max_tokens=8000)
+    firm.rounds(40)
+    reader = firm.ask(text(1, 4 * SIZE), max_tokens=400)
+    assert firm.rounds(int(30 / STEP_S)).keys() == {writer}
+    for _ in range(2):
+        assert all(writer in firm.rounds(int(1.5 / STEP_S)) for _ in range(3))
+        assert firm.rounds(int(1.5 / STEP_S)).keys() == {writer, reader}
+        firm.crash(0)
+    assert max(model.most_held for model in firm.all_models) <= 4 * SIZE + 500
 
 
 def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores():

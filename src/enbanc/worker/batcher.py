@@ -85,7 +85,9 @@ class Batcher:
                     idle.append(mirror)
         if not self.parks and not self.long_reads.queue and not any(x.long_tokens for x in demands):
             return self._write(feeds, demands, None, now)
-        pairs = zip(feeds.values(), demands, strict=True)
+        for mirror, demand in (pairs := list(zip(feeds.values(), demands, strict=True))):
+            idle_at = mirror.clocks["idle_at"]
+            idle_at[:] = np.where(demand.unscored, np.nan, np.fmin(idle_at, now))
         self.long_reads.line_up([(x, at) for x, of in pairs for at in np.flatnonzero(of.long).tolist()], now)
         parking = Parking(self._mirrors.values(), self._caches, self._long, now)
         work = self._read_long(parking, now) if self.long_reads.is_turn else None

@@ -15,8 +15,6 @@ from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.parking import Parking
 
-_NO_ROOM_S = 30.0
-"""A text that has had no room for this long takes that of sessions which are writing."""
 _LEAST_TOKENS = 128
 _SMOOTHING = 0.15
 
@@ -74,17 +72,18 @@ class LongReads:
             left_s = most_s - spent_s - first_s
             fitting = self._fitting(text.read, left_s if chosen or left_s > 0 else left_s % beat_s)
             size = min(text.end - text.read, max(fitting, not chosen), most - tokens)
-            later = int(self._tuning.long_room * (text.end - text.read))
+            overdue = bool(parking.overdue(text.mirror)[text.slot])
+            urgent = overdue and parking.is_due(text.mirror, text.slot)
+            later = 0 if overdue else int(self._tuning.long_room * (text.end - text.read))
+            fitted_at = clock["fitted_at"] if overdue else now
             if size <= 0 or (chosen and chosen[-1][0].read + chosen[-1][1] < chosen[-1][0].end):
-                clock["fitted_at"] = now
-            elif parking.make_room(
-                text.mirror, text.slot, size, urgent=now > clock["fitted_at"] + _NO_ROOM_S, later=later
-            ):
+                clock["fitted_at"] = fitted_at
+            elif parking.make_room(text.mirror, text.slot, size, urgent=urgent, later=later):
                 chosen.append((text, size))
                 spent_s += first_s + reading(text.read, text.read + size)._replace(context=0).lasts_s(
                     self._each_s
                 )
-                clock["fitted_at"], tokens = now, tokens + size
+                clock["fitted_at"], tokens = fitted_at, tokens + size
         if self._last and chosen:
             self._stretch += _SMOOTHING * (min((now - self._last[0]) / self._last[1], 10) - self._stretch)
         self._last = (now, spent_s) if chosen else self._last

@@ -21,12 +21,12 @@ from enbanc.wire.leases import DRAFTS
 from enbanc.worker.effort import Effort
 from enbanc.worker.twins.books import BLANK, BOOK
 
-COPY, READING, WRITING = range(3)
-"""What a server does with a slot."""
+COPY, IDLE, READING, WRITING = range(4)
+"""What a server does with a slot, in the order in which they give up their room."""
 TAIL = 128
 """So few unread tokens of a long text are read as a short prompt's are."""
-_CLOCK = np.dtype([("queued_at", np.float64), ("fitted_at", np.float64), ("parked_at", np.float64)])
-"""When a long text began to wait for its reading, last did not lack room, and last gave way; or NaN."""
+_CLOCK = np.dtype([(name, np.float64) for name in ("queued_at", "fitted_at", "parked_at", "idle_at")])
+"""When a text queued for its reading, last did not lack room, last gave way, and ran out of work; or NaN."""
 
 
 class Ready(NamedTuple):

@@ -1,7 +1,7 @@
 """Chooses which open sessions a model holds ready to score, where the rest can be parked. It has no clock.
 
 A session is parked until a pass first serves it. It stays ready until its room is needed: copies give way
-first, then texts that are being read, and only then sessions that are writing.
+first, then idle sessions, then texts that are being read, and only then sessions that are writing.
 """
 
 from collections import Counter
@@ -10,12 +10,17 @@ from functools import partial
 
 import numpy as np
 
+from enbanc.decoding.arrays import Flags
 from enbanc.wire.leases import DRAFTS
 from enbanc.worker.cache import Caches
-from enbanc.worker.mirror import READING, TAIL, WRITING, Mirror
+from enbanc.worker.mirror import IDLE, READING, TAIL, WRITING, Mirror, Ready
 from enbanc.worker.pool import Pool
 
 _TURN_S = 0.8
+_IDLE_S = 2.0
+"""A session that has asked for nothing for this long waits for another firm. If it kept its room, two firms
+could each hold a text that the other has no room to read. See journal/contracts-fault-check.md."""
+_NO_ROOM_S = 30.0
 
 
 def _reluctance(excess: int, held: tuple[int, int, Mirror, int]) -> tuple[int, bool, float]:
@@ -38,7 +43,7 @@ class Parking:
                 mirror.waits & ~mirror.parked & (slots["size"] - slots["read"] > TAIL)
             ):
                 self._park(mirror, int(slot))
-        self._ready = {mirror: mirror.ready(long) for mirror in self._pools}
+        self._ready = {mirror: self._ranked(mirror, long) for mirror in self._pools}
         self._used = Counter[Pool]()
         for mirror, pool in self._pools.items():
             self._used[pool] += self._ready[mirror].total
@@ -49,9 +54,10 @@ class Parking:
         """Whether a slot can be served, and read so many more tokens. If `urgent`, any other gives way.
 
         Otherwise a parked one stays so unless those that write leave room for `later` tokens too.
+        Nothing gives way to a copy or an idle session.
         """
         if pool := self._pools.get(mirror):
-            held = self._ready[mirror].tokens
+            held, kinds, _ = self._ready[mirror]
             more = max(int(mirror.forest.slots[slot]["read"]) + more + DRAFTS - held[slot], 0)
             if (
                 later
@@ -61,7 +67,8 @@ class Parking:
             ):
                 return False
             own, held[slot] = held[slot], 0
-            if not self._clear(pool, more, WRITING if urgent else READING if mirror.mine[slot] else -1, own):
+            dearest = -1 if kinds[slot] <= IDLE else WRITING if urgent else READING
+            if not self._clear(pool, more, dearest, own):
                 held[slot] = own
                 return False
             self._used[pool] += more
@@ -69,7 +76,21 @@ class Parking:
 
     def is_due(self, mirror: Mirror, slot: int) -> bool:
         """Whether a session may take the room of others that write. Each exchange costs a restoring."""
-        return bool(mirror.mine[slot] and not self._now < mirror.clocks[slot]["parked_at"] + _TURN_S)
+        return not self._now < mirror.clocks[slot]["parked_at"] + _TURN_S
+
+    def overdue(self, mirror: Mirror) -> Flags:
+        """The slots that count as writing until they are read: those under way, or long without room."""
+        waited = self._now > mirror.clocks["fitted_at"] + _NO_ROOM_S
+        return np.asarray(waited | (mirror.mine & (mirror.forest.slots["opened"] == 0)))
+
+    def _idle(self, mirror: Mirror) -> Flags:
+        return np.asarray(self._now > mirror.clocks["idle_at"] + _IDLE_S)
+
+    def _ranked(self, mirror: Mirror, long: int) -> Ready:
+        kinds = (ready := mirror.ready(long)).kinds
+        kinds[(kinds == READING) & self.overdue(mirror)] = WRITING
+        kinds[mirror.mine & self._idle(mirror)] = IDLE
+        return ready
 
     def _park(self, mirror: Mirror, slot: int) -> None:
         self._caches.add_chores([partial(self._pools[mirror].park, *mirror.park(slot))])
