@@ -11,6 +11,7 @@ from enbanc.coordinator.policy.price import long_texts
 from enbanc.domain.settings import Settings
 from enbanc.forest.prefixes import shared_length
 from enbanc.forest.work import Tagged
+from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.reuse import handle_of
 from enbanc.worker.cache import Bounds, Caches
 from enbanc.worker.effort import Effort, injected, reading
@@ -210,6 +211,7 @@ def test_a_text_without_room_takes_turns_with_a_writer_after_30_s_or_at_once_if_
 
 def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores():
     firm = Firm(servers=1)
+    firm.scorers[0].batcher.long_reads.most_tokens = Counting.read_tokens
     firm.write(text(0), max_tokens=1)
     assert firm.charged() == (SIZE, 1024 * (1 + 2 + 3 + 4) + SIZE - 1, SIZE * (SIZE - 1) // 2, 0)
     firm.passes.clear()
@@ -219,6 +221,7 @@ def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores
 
 def test_a_session_has_every_second_pass_while_a_contract_is_read_and_the_reader_sees_how_far():
     firm = Firm(servers=1)
+    firm.scorers[0].batcher.long_reads.most_tokens = Counting.read_tokens
     writer = firm.ask(text(1, 50), BEN, max_tokens=400)
     firm.rounds(5)
     reader, seen = firm.ask(text(0, 8 * SIZE)), []
@@ -247,6 +250,23 @@ def test_a_writer_leaves_a_server_that_has_much_to_read():
     givers, busy = firm.rounds(10), int(np.argmax(firm.reads - before))
     assert not firm.written[reader] and [givers[name] for name in writers] == [{1 - busy}] * 2
     assert (firm.reads - before)[1 - busy] < 100
+
+
+def test_a_slow_model_reads_in_passes_too_short_to_look_silent():
+    firm, clock_s, lengths = Firm(servers=1), 0.0, []
+    plan = firm.scorers[0].next_pass
+
+    def slowly(_):
+        nonlocal clock_s
+        if work := plan(clock_s):
+            lengths.append(0.01 + work.effort.lasts_s(Effort(0.02, 0, 5e-6, 0)))
+            clock_s += lengths[-1]
+        return work
+
+    firm.scorers[0].next_pass = slowly
+    firm.write(text(0), max_tokens=1)
+    reads = [each for each, (_, work) in zip(lengths, firm.passes, strict=True) if not work.writes]
+    assert 0.4 < np.median(reads) <= max(reads) < 0.6 * SILENCE_S
 
 
 def test_the_costs_of_long_texts_are_learnt_from_passes_despite_stalls():

@@ -207,6 +207,8 @@ class Batcher:
                 self.long_reads.is_turn &= not self._is_catching_up
             else:
                 self._is_catching_up = False
+            if not work.writes:
+                self.long_reads.record(work.effort, lasted_s)
             self.meter.record(work.effort, lasted_s)
             self.meter.apportion(work.effort, lasted_s, writes=work.writes)
 

@@ -16,6 +16,8 @@ from enbanc.worker.mirror import Mirror
 from enbanc.worker.parking import Parking
 
 _LEAST_TOKENS = 128
+_FIRST_TOKENS, _SAFE_S, _TOO_LONG_S = 16, 0.7, 1.0
+"""A server answers only between passes, so a pass of 2 s would have its firm named as silent."""
 _SMOOTHING = 0.15
 
 
@@ -35,6 +37,8 @@ class LongReads:
         self.is_turn = True
         self.offset_s = 0.0
         """What the coordinators' clock is ahead of `now`."""
+        self.most_tokens = _FIRST_TOKENS
+        """In a pass. The meter cannot give it: of passes of one size, it takes the whole time for fixed."""
         self._stretch = 1.0
         """How long a second of reading has lately taken, with the passes in between."""
         self._last: tuple[float, float] | None = None
@@ -67,7 +71,7 @@ class LongReads:
         least_s = max(least_s, _LEAST_TOKENS * self._meter.token_s)
         most_s = least_s + -(now + self.offset_s + fixed_s + least_s) % beat_s
         for text in self.queue:
-            most, clock = text.mirror.model.read_tokens, text.mirror.clocks[text.slot]
+            most, clock = min(text.mirror.model.read_tokens, self.most_tokens), text.mirror.clocks[text.slot]
             first_s = Effort(0, text.read, 0, text.read * text.mirror.parked[text.slot]).lasts_s(self._each_s)
             left_s = most_s - spent_s - first_s
             fitting = self._fitting(text.read, left_s if chosen or left_s > 0 else left_s % beat_s)
@@ -88,6 +92,12 @@ class LongReads:
             self._stretch += _SMOOTHING * (min((now - self._last[0]) / self._last[1], 10) - self._stretch)
         self._last = (now, spent_s) if chosen else self._last
         return chosen
+
+    def record(self, effort: Effort, lasted_s: float) -> None:
+        """One of these passes has ended."""
+        safe = max(int(effort.tokens * _SAFE_S / max(lasted_s, 1e-6)), _FIRST_TOKENS)
+        too_long = lasted_s > _TOO_LONG_S and not effort.restored
+        self.most_tokens = safe if too_long else max(safe, self.most_tokens)
 
     def progress(self, mirror: Mirror) -> dict[int, tuple[int, float]]:
         """By handle, the tokens that are read and the seconds until all will be, or 0 if unknown."""
