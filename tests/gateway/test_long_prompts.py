@@ -11,13 +11,13 @@ import tokenizers
 from enbanc.coordinator.audit.records import examine
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.domain.turn import Turn
-from enbanc.gateway.starting import token_cache
+from enbanc.gateway.starting import proposals, token_cache
 from enbanc.gateway.starting.token_cache import TokenCache
 from enbanc.models.card import load_tokenizer
 from enbanc.models.standins import held_out_documents, standin_tokenizer
 from enbanc.store.tables import recipes
 from tests.gateway.contracts import contract
-from tests.gateway.rig import Rig
+from tests.gateway.rig import Rig, until
 from tests.models.tiny import add_conventions, byte_level_tokenizer, save_tokenizer
 
 ODD = [*" \n\t.'7é€Рà\xa0\u0301株🙂", "  ", "\n\n", "'s", " a ", "<end>", "<s>", "договор стороны"]
@@ -93,6 +93,17 @@ async def test_only_what_is_new_to_this_user_is_tokenized(rig: Rig, split_length
     split_lengths.clear()
     await other.create(text + "The fee")
     assert sum(split_lengths) >= len(text)
+
+
+async def test_an_idle_gateway_forgets_a_text(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Nothing else erases it if the operator, retention or another gateway deletes its session."""
+    cache = TokenCache()
+    monkeypatch.setattr(proposals, "_EXPIRE_EVERY_S", 0.01)
+    monkeypatch.setattr(proposals, "TokenCache", lambda: cache)
+    await (await rig.client("Bo", await rig.gateway())).create(contract(2000))
+    assert cache._entries._entries
+    monkeypatch.setattr("enbanc.gateway.masking.cache._KEPT_S", 0)
+    await until(lambda: not cache._entries._entries)
 
 
 def test_the_cache_is_bounded(

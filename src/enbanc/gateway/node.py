@@ -73,6 +73,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         partial(gateway.hub.sweep, gateway.sessions.queued),
         gateway.hub.repair,
         gateway.admission.run,
+        gateway.intake.keep_expiring,
         gateway.takeover.watch,
         gateway.key_watch.poll,
         gateway.history.index,

@@ -35,8 +35,12 @@ class Cache:
     def put(self, user: str, key: Hashable, value: object, size: int) -> None:
         """`size` is about the bytes that the value takes."""
         self._drop((user, key))
-        self._entries[user, key] = _Entry(value, size, now := time.monotonic())
+        self._entries[user, key] = _Entry(value, size, time.monotonic())
         self._room -= size + _BYTES_AN_ENTRY
+        self.expire()
+
+    def expire(self) -> None:
+        now = time.monotonic()
         while self._entries:
             oldest, entry = next(iter(self._entries.items()))
             if self._room >= 0 and now - entry.used_at < _KEPT_S:

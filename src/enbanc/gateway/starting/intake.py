@@ -132,6 +132,9 @@ class Intake:
         """Drops what is cached of her texts."""
         self._drafts.forget(user)
 
+    async def keep_expiring(self) -> None:
+        await self._drafts.keep_expiring()
+
     def abandon(self, cancel: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Cancel sessions soon, whatever becomes of the request that asks."""
         self._errand(outwait(cancel, math.inf))

@@ -1,8 +1,9 @@
 """From a request to the session that it would start. Nothing here writes."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 from msgspec.structs import replace
 
@@ -38,6 +39,7 @@ _BEFORE_MASKING = 2
 """The limit is on what the firms read. The real text may be this many times as long, to bound the work."""
 _GIVE_UP_AFTER = 200_000
 """Tokens past the limit."""
+_EXPIRE_EVERY_S = 60.0
 
 
 class Draft(NamedTuple):
@@ -64,6 +66,13 @@ class Drafts:
     def forget(self, user: str) -> None:
         self.masker.detector.cache.forget(user)
         self._cache.forget(user)
+
+    async def keep_expiring(self) -> NoReturn:
+        """Or an idle gateway would keep a deleted text for ever."""
+        while True:
+            await asyncio.sleep(_EXPIRE_EVERY_S)
+            self.masker.detector.cache.expire()
+            self._cache.expire()
 
     def close(self) -> None:
         self._tokenizing.close()

@@ -63,6 +63,10 @@ class TokenCache:
                 skipped = len(lead)
         return tokens
 
+    def expire(self) -> None:
+        with self._lock:
+            self._entries.expire()
+
     def forget(self, user: str) -> None:
         with self._lock:
             self._entries.forget(user)
