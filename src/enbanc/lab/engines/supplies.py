@@ -41,7 +41,7 @@ def original(model: Name) -> Path:
     if model != "8B-slice":
         return fetch(f"HuggingFaceTB/SmolLM2-{model}-Instruct", home)
     if not (home / "base").exists():
-        config = transformers.AutoConfig.from_pretrained(small := original("135M"), **_SLICE)
+        config = transformers.AutoConfig.from_pretrained(small := original("360M"), **_SLICE)
         torch.manual_seed(0)
         with new_folder(home / "base") as partial:
             transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(
