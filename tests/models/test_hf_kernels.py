@@ -1,3 +1,7 @@
+import os
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 import scipy.special
@@ -10,6 +14,7 @@ from enbanc.models.hf.half import narrowed
 from enbanc.models.hf.integer import BLOCK, ROUNDED, round_input
 from enbanc.models.hf.matmul import column, project
 from enbanc.models.hf.packing import Packer
+from enbanc.models.hf.vectors import FEATURES
 
 
 @pytest.mark.parametrize(
@@ -97,6 +102,7 @@ def test_an_integer_product_is_its_definition_to_the_last_bit(bits):
     codes, left = random.integers(1 << bits, size=(96, 45), dtype=np.uint8), random.normal(size=(15, 96))
     scales = (random.standard_normal((3, 45), np.float32).view(np.uint32) & 0xFFFF0000).view(np.float32)
     codes[:, 0], left[0], left[1] = (1 << bits) - 1, 5, 0  # sums that overflow 16 bits, and no scale at all
+    codes[:, 1], left[4] = 0, -5
     packed = Packer().integers(codes.shape, bits, lambda piece: (codes[piece], scales[piece]))
     left, steps = left.astype(np.float32), codes.astype(np.int64) - (1 << bits - 1)
     expected = np.zeros((15, 45), np.float32)
@@ -125,3 +131,13 @@ def test_whole_pages_are_copied_as_their_slots_are_one_by_one(sizes):
             cache.write(part, bits[part].view(np.float16))
     singly = np.concatenate([caches[0].states(part) for part in slots[:, None]])
     assert singly.tobytes() == caches[1].states(slots).tobytes() == bits[slots].tobytes()
+
+
+@pytest.mark.heavy
+@pytest.mark.skipif(
+    "+avx512f" not in FEATURES, reason="the other tests cover all that this processor can run"
+)
+def test_the_products_for_avx2_pass_these_tests_too():
+    older = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma,+f16c"}
+    command = [sys.executable, "-m", "pytest", __file__, "--noconftest", "-k", "product and not avx2"]
+    subprocess.run(command, env=os.environ | older, check=True)

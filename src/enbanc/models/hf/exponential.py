@@ -13,9 +13,12 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from enbanc.models.hf.vectors import FEATURES
+
 LN_2 = 0.6931471805599453
 _SERIES = tuple(1 / math.factorial(power) for power in range(8, -1, -1))
-_LANES = 64
+_LANES = 64 if "+avx512f" in FEATURES else 16
+"""As many as stay in registers."""
 
 
 def _lanes(value: Any) -> int:

@@ -9,7 +9,8 @@ holds four consecutive codes of one column, each a byte that is 128 too high. At
 halves of the panel take turns. At 4 bits they share a line, and a nibble stands for the top of a byte.
 """
 
-from collections.abc import Sequence
+import functools
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -24,10 +25,13 @@ BLOCK = 32
 ROUNDED = BLOCK + 2 * FLOAT
 """The bytes of an input's block: its codes, its scale, and -128 times the sum of its codes."""
 _VNNI = "+avx512vnni" in FEATURES
+_AVX2 = "+avx2" in FEATURES and not _VNNI
 # A row takes two vectors of integers and two of floats, and only AVX-512 has room for many.
-_TALL, _MIDDLING, _SHORT = (6, 4, 2) if "+avx512f" in FEATURES else (2, 2, 2)
+_TALL, _MIDDLING, _SHORT = (6, 4, 2) if "+avx512f" in FEATURES else (4, 3, 2) if _AVX2 else (2, 2, 2)
 _BYTES = ir.VectorType(ir.IntType(8), 4 * LANES)
 _SHORTS = ir.VectorType(ir.IntType(16), 2 * LANES)
+_AVX2_BITS = {"psign.b": (8, 8), "pmadd.ub.sw": (8, 16), "pmadd.wd": (16, 32)}
+"""Of the elements that each instruction takes, and of those that it gives."""
 _LEAST = int(np.float32(2.0**-100).view(np.int32))
 _ROUNDER = 1.5 * 2**23
 """Added to a small float32, it leaves the nearest integer in the low bits."""
@@ -66,7 +70,7 @@ def _dot(code: Code, total: Any, unsigned: Any, signed: Any) -> Any:
     if _VNNI:
         factors = (builder.bitcast(each, _BYTES) for each in (unsigned, signed))
         return code.call("llvm.x86.avx512.vpdpbusd.512", WORDS, total, *factors)
-    # LLVM makes each term one multiply-add of 16-bit pairs. AVX2's for bytes would saturate.
+    # LLVM makes each term one multiply-add of 16-bit pairs.
     left, right, eight = builder.bitcast(unsigned, _SHORTS), builder.bitcast(signed, _SHORTS), _SHORTS(8)
     low = builder.and_(left, _SHORTS(255)), builder.ashr(builder.shl(right, eight), eight)
     for pair in (low, (builder.lshr(left, eight), builder.ashr(right, eight))):
@@ -83,13 +87,66 @@ def block_bytes(bits: int) -> int:
     return (1 + 2 * bits) * CACHE_LINE
 
 
-def _tile(height: int, bits: int) -> Any:
-    def weights(code: Code, block: Any, word: int) -> list[Any]:
+def _dots(code: Code, block: Any, inputs: Sequence[Any], bits: int) -> Iterator[list[Any]]:
+    """For each half of the panel, each input's sums over one block."""
+    dots = [[code.spread(code.load(WORD, each, BLOCK + FLOAT)) for each in inputs] for _ in range(2)]
+    for word in range(BLOCK // 4):
         if bits == 8:
-            return [code.load(WORDS, block, (1 + 2 * word + half) * CACHE_LINE) for half in range(2)]
-        both, tops = code.load(WORDS, block, (1 + word) * CACHE_LINE), WORDS(0xF0F0F0F0)
-        return [code.builder.and_(each, tops) for each in (code.builder.shl(both, WORDS(4)), both)]
+            columns = [code.load(WORDS, block, (1 + 2 * word + half) * CACHE_LINE) for half in range(2)]
+        else:
+            both, tops = code.load(WORDS, block, (1 + word) * CACHE_LINE), WORDS(0xF0F0F0F0)
+            columns = [code.builder.and_(each, tops) for each in (code.builder.shl(both, WORDS(4)), both)]
+        for row, source in enumerate(inputs):
+            codes = code.spread(code.load(WORD, source, 4 * word))
+            for own, column in zip(dots, columns, strict=True):
+                own[row] = _dot(code, own[row], column, codes)
+    yield from dots
 
+
+def _avx2(code: Code, instruction: str, *vectors: Any) -> Any:
+    """One instruction on each half of these vectors of words."""
+    builder, half, parts = code.builder, ir.VectorType(WORD, LANES // 2), []
+    takes, gives = (ir.VectorType(ir.IntType(bits), 256 // bits) for bits in _AVX2_BITS[instruction])
+    for first in (0, half.count):
+        own = [
+            builder.shuffle_vector(each, each, half([*range(first, first + half.count)])) for each in vectors
+        ]
+        result = code.call(f"llvm.x86.avx2.{instruction}", gives, *(builder.bitcast(x, takes) for x in own))
+        parts.append(builder.bitcast(result, half))
+    return builder.shuffle_vector(*parts, WORDS([*range(LANES)]))
+
+
+def _avx2_dots(code: Code, block: Any, inputs: Sequence[Any], bits: int) -> Iterator[list[Any]]:
+    """The same sums, from products of bytes that are added in pairs, and would saturate beyond 16 bits.
+
+    At 8 bits, a weight gives its sign to the input, so a pair is at most 2 * 128 * 127.
+    At 4 bits, even a block's eight pairs are at most 16 * 15 * 127.
+    """
+    builder, run = code.builder, functools.partial(_avx2, code)
+    kind, line_bytes = (WORDS, 2 * CACHE_LINE) if bits == 8 else (_SHORTS, CACHE_LINE)
+    for half in range(2):
+        totals = [cgutils.alloca_once_value(builder, kind(None)) for _ in inputs]
+        with code.rolled(block.type(BLOCK // 4)) as word:
+            line = builder.add(block, builder.mul(word, block.type(line_bytes)))
+            if bits == 8:
+                signed = builder.xor(code.load(WORDS, line, (1 + half) * CACHE_LINE), WORDS(0x80808080))
+                sizes = run("psign.b", signed, signed)
+            else:
+                both = code.load(WORDS, line, CACHE_LINE)
+                sizes = builder.and_(builder.lshr(both, WORDS(4 * half)), WORDS(0x0F0F0F0F))
+            for source, total in zip(inputs, totals, strict=True):
+                codes = code.spread(code.item(WORD, source, word))
+                term = run("pmadd.ub.sw", sizes, run("psign.b", codes, signed) if bits == 8 else codes)
+                term = run("pmadd.wd", term, WORDS(0x00010001)) if bits == 8 else builder.bitcast(term, kind)
+                builder.store(builder.add(builder.load(total), term), total)
+        dots = [builder.bitcast(builder.load(total), WORDS) for total in totals]
+        if bits == 4:
+            offsets = (code.spread(code.load(WORD, each, BLOCK + FLOAT)) for each in inputs)
+            dots = [*map(builder.add, offsets, (run("pmadd.wd", each, WORDS(0x00100010)) for each in dots))]
+        yield dots
+
+
+def _tile(height: int, bits: int) -> Any:
     def body(code: Code, arguments: Sequence[Any]) -> None:
         lefts, outs, out_offset, count, panel, ahead, blocks, stride = arguments
         builder = code.builder
@@ -98,19 +155,13 @@ def _tile(height: int, bits: int) -> Any:
         with cgutils.for_range(builder, blocks) as loop:
             block = builder.add(panel, builder.mul(loop.index, stride))
             inputs = [builder.add(each, builder.mul(loop.index, each.type(ROUNDED))) for each in sources]
-            dots = [[code.spread(code.load(WORD, each, BLOCK + FLOAT))] * 2 for each in inputs]
             for line in range(1 + 2 * bits):
                 code.prefetch(builder.add(block, ahead), line * CACHE_LINE)
-            for word in range(BLOCK // 4):
-                columns = weights(code, block, word)
-                for source, own in zip(inputs, dots, strict=True):
-                    codes = code.spread(code.load(WORD, source, 4 * word))
-                    own[:] = [_dot(code, *each, codes) for each in zip(own, columns, strict=True)]
-            scales = code.widened(code.load(WORDS, block))
-            for source, own, totals in zip(inputs, dots, sums, strict=True):
-                factor = code.spread(code.load(FLOATS.element, source, BLOCK))
-                for dot, scale, total in zip(own, scales, totals, strict=True):
-                    code.accumulate(total, builder.sitofp(dot, FLOATS), builder.fmul(factor, scale))
+            for half, dots in enumerate((_avx2_dots if _AVX2 else _dots)(code, block, inputs, bits)):
+                scales = code.widened(code.load(WORDS, block))[half]
+                for source, dot, totals in zip(inputs, dots, sums, strict=True):
+                    factor = code.spread(code.load(FLOATS.element, source, BLOCK))
+                    code.accumulate(totals[half], builder.sitofp(dot, FLOATS), builder.fmul(factor, scales))
         for row, totals in enumerate(sums):
             for half, total in enumerate(totals):
                 target = builder.add(code.row(outs, row, count), out_offset)

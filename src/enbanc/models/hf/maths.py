@@ -98,8 +98,8 @@ def softmax(scores: F32) -> None:
     """In place. The total is an integer, so neither its order nor masked scores can change it."""
     weights(scores.ctypes.data, scores.ctypes.data, len(scores), _largest(scores))
     total = np.int64(0)
-    for at in range(len(scores)):
-        total += np.int64(scores[at] * _WHOLE)
+    for at in range(len(scores)):  # Only AVX-512 converts vectors to int64. After 2^52, it is the low bits.
+        total += np.float64(np.floor(scores[at] * _WHOLE) + 2.0**52).view(np.int64) & (1 << 52) - 1
     scale = np.float32(_WHOLE / total)
     for at in range(len(scores)):
         scores[at] *= scale

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from enbanc.jit import lean_kernel
 from enbanc.models.hf.half import HALF, load_widened
 from enbanc.models.hf.integer import BLOCK, block_bytes, integer_column, multiply_integers
-from enbanc.models.hf.native import CACHE_LINE, FLOAT, words
+from enbanc.models.hf.native import CACHE_LINE, words
 from enbanc.models.hf.vectors import FEATURES, FLOATS, LANES, WORDS, Code, emitted
 
 PANEL = 32
@@ -21,8 +21,9 @@ PANEL = 32
 FLOAT32, BFLOAT16, FLOAT16 = range(3)
 """What a panel of floats holds. Only bfloat16 values are paired, as `Panels` describes."""
 _AHEAD = 4096  # bytes of weights that are prefetched
-# A tile keeps PANEL sums for each of its rows in registers, and only AVX-512 has room for many.
-_TALL, _MIDDLING, _SHORT = (12, 8, 4) if "+avx512f" in FEATURES else (3, 3, 2)
+_ROOMY = "+avx512f" in FEATURES
+"""Whether the registers hold PANEL sums for many rows. If not, a tall tile takes half a panel at a time."""
+_TALL, _MIDDLING, _SHORT = (12, 8, 4) if _ROOMY else (6, 4, 2)
 
 
 class Panels(NamedTuple):
@@ -40,22 +41,22 @@ class Panels(NamedTuple):
 
 
 def _tile(height: int, kind: int) -> Any:
-    def body(code: Code, arguments: Sequence[Any]) -> None:
+    def sweep(code: Code, arguments: Sequence[Any], halves: Sequence[int]) -> None:
         lefts, left_offset, outs, out_offset, count, panel, ahead, depth, resume = arguments
         builder, long, parts = code.builder, count.type, 2 if kind == FLOAT32 else 1
         sources = [builder.add(code.row(lefts, row, count), left_offset) for row in range(height)]
-        sums = [[cgutils.alloca_once_value(builder, FLOATS(None)) for _ in range(2)] for _ in sources]
-        places = [(row, half) for row in range(height) for half in range(2)]
+        places = [(row, half) for row in range(height) for half in halves]
+        sums = {place: cgutils.alloca_once_value(builder, FLOATS(None)) for place in places}
 
         def target(row: int, half: int) -> tuple[Any, int]:
             return builder.add(code.row(outs, row, count), out_offset), half * CACHE_LINE
 
         with builder.if_then(resume):
-            for row, half in places:
-                builder.store(code.load(FLOATS, *target(row, half)), sums[row][half])
+            for place, total in sums.items():
+                builder.store(code.load(FLOATS, *target(*place)), total)
         with cgutils.for_range(builder, depth) as loop:
             line = builder.add(panel, builder.mul(loop.index, long(CACHE_LINE * parts)))
-            for part in range(parts):
+            for part in range(parts if 0 in halves else 0):
                 code.prefetch(builder.add(line, ahead), part * CACHE_LINE)
             if kind == BFLOAT16:
                 columns = code.widened(code.load(WORDS, line))
@@ -63,13 +64,16 @@ def _tile(height: int, kind: int) -> Any:
                 columns = [load_widened(code, line, half * LANES * HALF) for half in range(2)]
             else:
                 columns = [code.load(FLOATS, line, half * CACHE_LINE) for half in range(2)]
-            for source, totals in zip(sources, sums, strict=True):
-                place = builder.add(source, builder.mul(loop.index, long(FLOAT)))
-                factors = code.spread(code.load(FLOATS.element, place))
-                for column, total in zip(columns, totals, strict=True):
-                    code.accumulate(total, factors, column)
-        for row, half in places:
-            code.store(builder.load(sums[row][half]), *target(row, half))
+            for row, source in enumerate(sources):
+                factor = code.item(FLOATS.element, source, loop.index)
+                for half in halves:
+                    code.accumulate(sums[row, half], code.spread(factor), columns[half])
+        for place, total in sums.items():
+            code.store(builder.load(total), *target(*place))
+
+    def body(code: Code, arguments: Sequence[Any]) -> None:
+        for halves in [(0, 1)] if _ROOMY or height <= _SHORT else [(0,), (1,)]:
+            sweep(code, arguments, halves)
 
     return emitted(body)
 

@@ -1,6 +1,7 @@
 """Writes the LLVM code of matrix products, whose sums stay in registers. Numba's own loops cannot do that."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -54,6 +55,23 @@ class Code(NamedTuple):
         """One fused multiply-add into the variable `total`."""
         known = self.builder.load(total)
         self.builder.store(self.call(f"llvm.fma.v{LANES}f32", FLOATS, left, right, known), total)
+
+    def item(self, kind: Any, address: Any, index: Any) -> Any:
+        """Of the array at an address. Unlike with `load`, a loop needs one counter for all its arrays."""
+        return self.builder.load(self.builder.gep(self._pointer(kind, address, 0), [index]), align=FLOAT)
+
+    @contextlib.contextmanager
+    def rolled(self, count: Any) -> Iterator[Any]:
+        """The index of a loop that LLVM must not unroll, since it would then run out of registers."""
+        builder, module = self.builder, self.builder.module
+        with cgutils.for_range(builder, count) as loop:
+            yield loop.index
+            last = builder.block
+        hints = ir.MDValue(
+            module, [module.add_metadata(["llvm.loop.unroll.disable"])], str(len(module.metadata))
+        )
+        hints.operands = (hints, *hints.operands)  # LLVM wants them to begin with themselves.
+        last.terminator.set_metadata("llvm.loop", hints)
 
     def _pointer(self, kind: Any, address: Any, offset: int) -> Any:
         return self.builder.inttoptr(self.builder.add(address, address.type(offset)), kind.as_pointer())
