@@ -57,6 +57,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes |
 | [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
 | [entropy](entropy.md) | Drafts chosen by chance times entropy gain 0.7% | Not built |
+| [roofline](roofline.md) | A reader, top-ups and fewer coordinators each gain 2 to 5% in simulation, and none helps the slowest | A record |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 
 ## The first scheduler

@@ -61,3 +61,6 @@ The first run with 24 firms (on a starved host) queued 334 of 340 sessions, and 
 - Admission counted long reads as time taken from writers, who have their turns whatever waits.
 
 A test counts what a model really computes and restores, and compares that with what its passes were charged. It found four ways in which parking did work for free, all small.
+
+**Turns hurt ordinary work.** At 0657a91 every prompt of 4,096 tokens was long. On `workday`, where one in thirty is, the first token's p99 was 4.45 s where it had been 2, and the slowest 1% 10.3 where it had been 12.7 (with four coordinators, on a slower host).
+Turns pay only where a writing pass is dear or the read is long, so among short texts the bar is now 12,288.
