@@ -65,8 +65,8 @@ def test_however_long_the_reading_would_take_a_lost_server_leaves_none(monkeypat
 def test_the_copies_that_a_false_alarm_made_end_with_it(monkeypatch):
     """They cost a little more than they are worth, so only copies that were already worthwhile would stay."""
 
-    def at_a_price(slots, sessions, places, servers, prices, few, review=homes._review):
-        return review(slots, sessions, places, servers, np.full_like(prices, 1.1), few)
+    def at_a_price(slots, sessions, places, servers, prices, few, serial, review=homes._review):
+        return review(slots, sessions, places, servers, np.full_like(prices, 1.1), few, serial)
 
     monkeypatch.setattr(homes, "_review", at_a_price)
     rig = Busy()
