@@ -96,6 +96,13 @@ def test_the_first_to_find_the_store_again_gives_the_others_time() -> None:
     assert bench.rounds("b", 10) == {"b": SESSIONS}
 
 
+def test_one_that_died_with_the_stores_primary_is_not_waited_for_once_most_are_back() -> None:
+    bench = Bench()
+    bench["b"].after_gap = bench["c"].after_gap = True
+    assert bench.rounds("bc", DEAD_ROUNDS) == {"a": SESSIONS}
+    assert bench.rounds("bc", 2).keys() == {"b", "c"}
+
+
 def test_coordinators_that_freeze_in_turn_are_replaced_as_quickly_each_time() -> None:
     """The one that has just thawed is an heir, so it must not take its own gap for the store's."""
     bench = Bench()

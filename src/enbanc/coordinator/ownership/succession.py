@@ -74,6 +74,7 @@ class Succession:
         `after_gap` says that our own heartbeats were held up. If nobody else's went on meanwhile, the
         store was away, and the others may need longer than we did to find it again. A listing that was
         under way may have shown their progress before our late heartbeat was accepted.
+        Once most are back, the rest have only the usual time: they may have died with the store's primary.
         """
         before, gone = self._peers, self._gone
         gained = {peer.name: peer.beats - before[peer.name].beats for peer in listed if peer.name in before}
@@ -84,6 +85,9 @@ class Succession:
         self._lapses += [0] * (theirs - rounds >= DEAD_ROUNDS - 1)
         least = DEAD_ROUNDS + _GRACE_ROUNDS * (len(self._lapses) >= _LAPSES)
         outage = after_gap and theirs < DEAD_ROUNDS <= self._since_outrun
+        living = [name for name in gained if gained[name] or not before[name].dead]
+        back = sum(gained[name] > 0 for name in living)
+        most_are_back = 2 * (back + 1) > len(living) + 1
         self._peers, self._gone = {}, set()
         for row in listed:
             note = Note.decode(row.note)
@@ -95,6 +99,8 @@ class Succession:
                 peer = peer._replace(allowed=0)
             elif outage and not (row.name in before and before[row.name].dead):
                 peer = peer._replace(allowed=max(peer.allowed, peer.silent + _GRACE_ROUNDS))
+            elif most_are_back:
+                peer = peer._replace(allowed=min(peer.allowed, peer.silent + allowed))
             self._peers[row.name] = peer
         others = (peer for name, peer in self._peers.items() if name != self._name)
         return [peer.note for peer in others if peer.silent <= 1 and not peer.dead]
