@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import socket
+import sys
 
 import aiohappyeyeballs
 
@@ -12,6 +13,8 @@ STAGGER_S = 0.25
 """An address has this long to itself before the next is tried beside it, as RFC 8305 advises."""
 VANISHED_S = 3
 """A machine whose kernel answers nothing for so long has lost its power or its network."""
+_MIN_RTT = slice(148, 152)
+"""Where Linux's `tcp_info` has `tcpi_min_rtt`, in microseconds."""
 
 
 async def open_socket(host: str, port: int, timeout_s: float | None, turn: int = 0) -> socket.socket:
@@ -53,6 +56,15 @@ def keep_alive(connection: socket.socket, *, while_sending: bool = True) -> None
         if hasattr(socket, name):
             with contextlib.suppress(OSError):  # An emulated kernel may lack it.
                 connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def round_trip_s(connection: socket.socket) -> float:
+    """The shortest that the kernel has seen, which no load at either end lengthens. 0 if it does not say."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT.stop)
+            return max(int.from_bytes(info[_MIN_RTT], sys.byteorder, signed=True), 0) / 1e6
+    return 0.0
 
 
 async def open_listeners(host: str, port: int) -> list[socket.socket]:

@@ -231,7 +231,7 @@ async def test_a_full_server_is_not_taken_for_one_that_forbids_us(monkeypatch: p
 async def test_a_connection_that_is_dropped_inside_the_driver_is_only_lost(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    async def dropped_meanwhile(connection: asyncpg.Connection, *_: object) -> None:
+    async def dropped_meanwhile(connection: asyncpg.Connection, *_: object, **__: object) -> None:
         """The driver does not look again whether a connection is open, between two steps of one call."""
         monkeypatch.undo()
         connection.terminate()
@@ -240,9 +240,9 @@ async def test_a_connection_that_is_dropped_inside_the_driver_is_only_lost(
     with Server() as server:
         async with closing(connect(server.address(query="promotes=none"))) as database:
             await database.read("SELECT 1")
-            monkeypatch.setattr(asyncpg.Connection, "prepare", dropped_meanwhile)
+            monkeypatch.setattr(asyncpg.Connection, "_prepare", dropped_meanwhile)
             [[(answer,)]] = await database.transact(Statement("SELECT 7"))
-            assert (answer, asyncpg.Connection.prepare is dropped_meanwhile) == (7, False)
+            assert (answer, asyncpg.Connection._prepare is dropped_meanwhile) == (7, False)
 
 
 async def test_waiting_for_a_shared_connection_starts_no_search(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -263,3 +263,21 @@ async def test_waiting_for_a_shared_connection_starts_no_search(monkeypatch: pyt
         done.set()
         await borrowers
     assert suspects == 1
+
+
+@pytest.mark.heavy
+async def test_a_distant_server_gets_more_connections_and_no_statement_twice(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Six connections carry 66 reads a second from another site, and a gateway's share of `peak` is more."""
+    uses = "SELECT max(generic_plans + custom_plans) FROM pg_prepared_statements WHERE statement ~ 'plans'"
+    with Server() as server:
+        async with closing(connect(server.address(query="promotes=none"))) as database:
+            assert [(await database.transact(Statement(uses)))[0][0][0] for _ in range(3)] == [1, 2, 3]
+            await database.read("SELECT 1")
+            assert 0 < database._distance_s < 0.004 and database._readers._value == 6
+            monkeypatch.setattr("enbanc.store.postgres.database.distance_s", lambda _: 0.03)
+            await database.read("SELECT 1")
+            database._barrier_s = 0.15
+            rows = await asyncio.gather(*(database.read("SELECT pg_backend_pid()") for _ in range(18)))
+            assert len({pid for [(pid,)] in rows}) == 18

@@ -14,7 +14,7 @@ from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity.inventory import Loss
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
-from enbanc.store.postgres.servers import LOST, Connection, Nodes, fetch
+from enbanc.store.postgres.servers import LOST, Connection, Nodes, distance_s, fetch
 
 PATIENCE_S = 15.0
 
@@ -24,6 +24,10 @@ _FEW = 3
 _RETRY_S = 0.05
 _SLOW_BARRIER_S = 0.1
 """Beyond this, statements share connections, or the pool could not carry 400 sessions."""
+_SHARING_TRIPS = 4
+"""What sharing adds to a statement, in round trips. So a distant server's barrier may take as much longer."""
+_FAR_S, _FAR_TIMES = 0.004, 3
+"""A server at such a round trip gets so many times the connections, since they mostly wait."""
 _DIALECT = {
     "blob": "BYTEA",
     "no_bytes": "''::bytea",
@@ -88,15 +92,16 @@ class PostgresDatabase:
         self._servers = servers
         self._patience_s = patience_s
         self._pool = Pool(servers, yielding=yielding)
-        self._readers = asyncio.Semaphore(_FEW if few else _READERS)
-        self._writers = asyncio.Semaphore(_FEW if few else _WRITERS)
+        readers, writers = (_FEW, _FEW) if few else (_READERS, _WRITERS)
+        self._readers, self._writers = asyncio.Semaphore(readers), asyncio.Semaphore(writers)
+        self._if_far = ([self._readers] * readers + [self._writers] * writers) * (_FAR_TIMES - 1)
         self._running: set[asyncio.Task[object]] = set()
         self._closed = False
         self._crowds = {
             slots: Crowds(functools.partial(self._together, slots))
             for slots in (self._readers, self._writers)
         }
-        self._barrier_s = 0.0
+        self._barrier_s = self._distance_s = 0.0
 
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
         async def work(connection: Connection) -> Sequence[Row]:
@@ -160,7 +165,11 @@ class PostgresDatabase:
 
         async def work(connection: Connection) -> Sequence[Row]:
             # The server's clock for an idle transaction does not run between preparing and running.
-            prepared = [await connection.prepare(sql) for (sql, _), _ in queries]
+            # `prepare` would cost two round trips every time. A batch is planned anew for its size.
+            prepared = [
+                await connection._prepare(sql, use_cache=each.batch is None)
+                for each, ((sql, _), _) in zip(statements, queries, strict=True)
+            ]
             results = []
             try:
                 await connection.execute(begin + locking)
@@ -202,7 +211,7 @@ class PostgresDatabase:
             await asyncio.wait(self._running)
 
     async def _ask(self, query: Query, slots: asyncio.Semaphore, repeatable: bool) -> Sequence[Row]:
-        if repeatable and self._barrier_s > _SLOW_BARRIER_S:
+        if repeatable and self._barrier_s > _SLOW_BARRIER_S + _SHARING_TRIPS * self._distance_s:
             if not isinstance(outcome := await self._crowds[slots].join(query), Exception):
                 return outcome
             _judge(outcome, repeatable)
@@ -250,6 +259,9 @@ class PostgresDatabase:
         began = time.monotonic() - time.thread_time()
         await self._fetch(connection, (_BARRIER, ()))
         self._barrier_s = time.monotonic() - time.thread_time() - began
+        self._distance_s = distance_s(connection)
+        while self._distance_s > _FAR_S and self._if_far:
+            self._if_far.pop().release()
 
     async def _run(
         self, work: _Work, slots: asyncio.Semaphore, repeatable: bool, patience_s: float | None = None

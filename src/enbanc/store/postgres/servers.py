@@ -16,7 +16,7 @@ import asyncpg
 import structlog
 from cryptography import x509
 
-from enbanc.sockets import keep_alive, open_socket
+from enbanc.sockets import keep_alive, open_socket, round_trip_s
 from enbanc.store.errors import StoreError
 from enbanc.store.postgres import moves
 from enbanc.wire import address
@@ -201,6 +201,12 @@ async def _connect(options: dict[str, object]) -> Connection:
     if link and link.family != socket.AF_UNIX:
         keep_alive(link)
     return connection
+
+
+def distance_s(connection: Connection) -> float:
+    """The network's round trip to its server."""
+    link = None if connection.is_closed() else connection._transport.get_extra_info("socket")
+    return round_trip_s(link) if link else 0.0
 
 
 async def fetch(connection: Connection, sql: str, *values: object) -> Sequence[Any]:
