@@ -11,7 +11,7 @@ a cheaper multiplication could gain more. Scores must still not depend on the ba
 | A scale for each 32 weights and for each 32 inputs | Chosen, `6bba0d2`. A block's sum is an integer, so any order gives it. Blocks are added in order, by fused multiply-adds |
 
 With VNNI, a block of 16 columns takes 8 dot products, a multiplication and a multiply-add, where float32 takes 32. So the limit is 3.2 times float32's.
-Without VNNI, the code multiplies 16-bit pairs, because AVX2's instruction for bytes saturates. Kernels compiled for this Zen 5, for Haswell and for plain x86-64 gave equal bits. Arm was not tried.
+Without VNNI or [AVX2](#avx2-df60074), the code multiplies 16-bit pairs. Kernels compiled for this Zen 5, for Haswell and for plain x86-64 gave equal bits. Arm was not tried.
 A 4-bit code stands for the top of a byte, so both widths share one offset and one rounding of the inputs.
 
 **The folder** keeps each tensor under its own name and shape, as codes and scales, and not as panels: a later release can then change its tiles.
@@ -28,3 +28,18 @@ The text was 11,478 tokens of four licences: Apache 2.0, MPL 2.0, Artistic and G
 **A surprise.** Rounding the inputs hardly moves the loss, but it moves single rows. Against Transformers with the same dequantized weights, the total variation
 on the check's two short clauses had a median of 0.03, and reached 0.09. So the check allows 0.2 for such a model, which catches only gross faults.
 The kernels are instead tested bit for bit against their definition.
+
+## AVX2 (`df60074`)
+
+All tuning had been on AVX-512. The first [timing on quiet cores](engines-compared.md#whole-servers) fell on an older EPYC, where 8 bits were no quicker than 16.
+AVX2's product of bytes can be kept from saturating. At 8 bits the weight gives its sign to the input, which is never -128. At 4 bits a whole block's sum fits 16 bits.
+The sums are the same integers, so no fingerprint changes.
+
+| G multiply-adds a second | 8 bits | 4 bits | Attention |
+| --- | --- | --- | --- |
+| 16-bit pairs, and float tiles of 3 rows | 19 to 22 | 18 to 20 | 21 |
+| Bytes, and float tiles of 6 rows by half a panel | 25 | 33 | 24 |
+| The same, in a loop that LLVM may not unroll | 28 | 40 | 25 |
+
+These are medians on one busy AVX-512 core, with the kernels compiled for AVX2 and their data in its cache. Unrolled, a third of the instructions went to the stack.
+Inline assembly would have fixed the order, but llvmlite cannot parse it.
