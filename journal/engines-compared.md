@@ -34,3 +34,37 @@ and the peers probably more. Differences of under a quarter mean little.
 and llama-server's Q8_0 wrote 15.7 (13.6 to 37.5), where it had written 162 on quiet cores. With 64 sessions, its first turn was stopped unfinished. Such ratios measure the scheduler.
 
 conda-forge's llama.cpp 9222 has no AVX instruction in its CPU library, which is why the command builds its own.
+
+### On quiet cores
+
+[The manual](../docs/models.md#cost) has the speeds of SmolLM2-360M at `6c818ac`.
+
+| Aim | Floor | Goal | Measured |
+| --- | --- | --- | --- |
+| 64 sessions of 200 tokens, against its best format | 2 | 2.5 | **0.99: missed** |
+| 16 sessions of 2,000 | 2 | 2.5 | Time ran out after llama-server's 9.0 tokens/s in BF16 and 9.7 in Q4_0 |
+| One session, 8 bits against Q8_0 | 0.9 | 1.2 | 1.04: the goal is missed |
+| A token's time beyond its pass, at 8 bits | 2.5 ms | 1.5 | **3.0: missed.** It was 1.6 at 16 bits |
+
+The last row is a token's time less that of a pass timed alone. So it leaves out what [looking ahead](lookahead.md) hides.
+
+## The profile and the roofline
+
+With 64 sessions of SmolLM2-135M at 8 bits, the worker took 94% of the cluster's processor time, and 96% of that was in the network's kernel (py-spy).
+The rest of this is from one busy core with AVX-512, at `6c818ac`. The shares are perf's.
+
+| Share of a pass | Weights' products | Attention's products | Softmax |
+| --- | --- | --- | --- |
+| Reading 200 tokens | 64% | 9% | 4% |
+| Reading 2,000 | 26% | 47% | 17% |
+| 32 sessions writing, after 200 | 48% | 23% | 6% |
+| One session | 76% | 7% | 2% |
+
+| G multiply-adds a second, data in the cache, medians of 300 in turn | The kernel | A loop of the bare instruction |
+| --- | --- | --- |
+| 8-bit weights | 124 | 182, of which the scales leave 145 |
+| bfloat16 weights | 41 | 45 |
+| Attention: keys, values | 37, 34 | 45 |
+
+So with AVX-512 the products are at 75 to 91% of what this arithmetic allows, and were left alone. A float32 exponential might save 8% at 2,000 tokens, by counting
+instructions. It was not built, since earlier fingerprints need the present one too. The worst gap was on [processors with only AVX2](integer-weights.md#avx2-df60074).
