@@ -170,6 +170,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
 | [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it | A record |
 | [starved-ci](starved-ci.md) | Why four tests failed on a starved machine | A record |
+| [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms | A record |
 | [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
 | [deployment](deployment.md) | What went wrong in following the deployment guide | A record |
