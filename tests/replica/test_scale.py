@@ -10,11 +10,11 @@ from tests.replica.trio import Trio
 
 
 @pytest.mark.heavy
-async def test_its_copies_are_whole_sessions_that_searches_have_read(trio: Trio, monkeypatch) -> None:
-    monkeypatch.setattr(scale, "KEEP_FREE", 0)
+async def test_its_copies_are_whole_sessions_that_searches_have_read(trio: Trio) -> None:
+
     await trio.healthy()
     async with await open_store(trio.address) as store:
-        await scale.fill(store, trio.root, 600_000)
+        await scale.fill(store, trio.root, 600_000, keep_free=0)
         assert await store.search.unread(None, 1) == []
         first, copy = await store.database.read(
             "SELECT id FROM sessions WHERE number IN (1, $1) ORDER BY number", scale.SEEDS + 1
