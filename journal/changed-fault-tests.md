@@ -38,3 +38,20 @@ A third model, which wrote none of [these](starved-ci.md), read them at 1dfb911.
 | `test_nothing_queues_behind_history…` (ba24d42) | Stricter, since exactly one statement may follow the jam. But a search counts only if it has a payer, and had searches lost theirs, any number could have run unseen. It now waits until one is counted |
 | Three of `test_crashes`, and `test_real_servers` (138306f) | The same faults and assertions, with every session sure to be running. They no longer show that the shipped `speed_floor` admits sessions after a crash. The `chaos` tests do, with six sessions |
 | `test_six_firms_upgrade…` (c9934b6) | The limits are the same, and `isolated` is the documented answer of a gateway with nobody to hear. Weaker in that it was allowed to the step's end. It is now allowed only until text flows again. Running at a higher priority gives the restart more processor time than it had |
+
+## Changes for whole contracts and for members
+
+A fourth model, which wrote none of these, read them at cd7792a. It ran only the forced order of the first row, and measured the stored bytes.
+
+| Tests | Verdict |
+| --- | --- |
+| `test_a_change_outlives_its_command_and_its_primary` (cd7792a) | Weaker. The timeout was [a real stop of the store](members.md#two-of-four-seats), and the test's timing was changed to avoid it, while the system was not mended. The old test met that order only by chance. No test meets it now, or holds the recovery from it. `unseated` also returns at once if the newcomer never had a seat, so the unseating need not be exercised. One as strict would wait for the seat, and then try both orders |
+| `test_scale` (faa6882) | As strict, and no fault test. It always meant to keep nothing free, but patched a constant that a default argument had already taken |
+| `…too_large_for_a_thin_link` (9e99071) | As strict: the same lengths and bound. Twenty equal prompts would now be stored as a few chunks, and random ones cannot be |
+| `test_stale_indexes` (972742a) | Stricter: the tables of chunks get rows, under the same faults and assertion |
+| `test_what_is_deleted_lives_on_in_no_file` (9e99071) | Slightly weaker. It looks for a plain word, but chunks are compressed, and only those of `prompt_text` list their words. Any other could survive unseen. `test_a_deletion_erases_just_what_no_other_session_has` does decompress them, but not after a batch |
+| `test_a_contract_is_stored_once…` (09be201) | Weaker, though no fault test. The bound rose from 5,000 to 7,000 bytes in the commit that moved the cuts. The text is seeded, and its second request takes 5,435 in SQLite, so 5,500 would do there. The first takes 1,492,871, so a second copy would still show |
+| `test_membership` (836a73a) | Stricter. The deleted assertions let one disk take a new list, which was the bug. Seven lists must now fail to move it, and most disks must succeed |
+| `test_slow_disk` (93490f3) | Stricter: one more test, and the others start their nodes as before |
+| `test_bad_links` (609ffa8) | As strict. The pattern follows the added `?prompt=0`, and the test still waits until the request is held |
+| `…dropped_inside_the_driver_is_only_lost` (53fb707) | As strict. The fault moved to the method that the store now calls, and the test still checks that it fired |

@@ -56,6 +56,22 @@ Letting it follow the surviving primary is unsafe, although [failover.md](failov
 
 It is used only when the majority cannot spare the node. A crash leaves no token, so that still needs the third node, or five.
 
+## Two of four seats
+
+While one of three nodes is replaced, etcd has four seats, and a majority is three. So losing the newcomer and an old node stops the store, although two of the three voters run. **This is not mended.**
+The primary unseats a silent newcomer at its second look, within about 4 s. By reading, that cannot help if a node that is staying goes first, since that one is never unseated.
+
+`test_a_change_outlives_its_command_and_its_primary` timed out once. Its logs show no unseating, and etcd timing out at both survivors.
+At cd7792a a model forced the suspected order under load: it waited for the fourth seat, froze the newcomer, and killed it with the primary. All three trials stood still until nodes were restarted, 15 s later.
+
+| Who returns (one trial each) | Ten more commits |
+| --- | --- |
+| The newcomer | Not in 35 s: a new seat needs the majority that is missing. They came 4.6 s after the primary was started too |
+| The primary | After 15.0 s. The survivors give up their seats after 10 s, and all found etcd again |
+| Both | After 5.0 s |
+
+Nothing acknowledged or shown was lost. Seating the newcomer as an etcd learner until it votes might remove the limit, and has not been tried.
+
 ## Measurements
 
 The longest pause in the commits of 20 sessions (`tests/replica/load.py`), three times each, on loopback, just after 9cd868f. The machine's 32 cores had a load of up to 145.
