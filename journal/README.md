@@ -170,6 +170,8 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
 | [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it | A record |
 | [starved-ci](starved-ci.md) | Why four tests failed on a starved machine | A record |
+| [three-sites](three-sites.md) | What 30 ms between sites costs, and losing one | A record |
+| [real-long-contracts](real-long-contracts.md) | 30,000 tokens, parking and kills on real networks | A record |
 | [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms | A record |
 | [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses | A record |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |

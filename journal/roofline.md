@@ -39,3 +39,8 @@ I expected it to run few, long passes. It ran nearly as many as the others, sinc
 With the gateway that is 3.9 cores for 10,000 tokens/s, against 5.1. Each is then at 0.8 of a core, which leaves no room for a lost one's sessions, so the default stays six.
 
 Only [a second drafter](second-drafter.md) changes the yield of a round, and it is more hardware.
+
+## What contracts and the accounts cost
+
+In turn with 3ee4967, which has neither, 249c51a gave `peak` 20.14, 20.35 and 20.11, against 19.81, 19.94 and 20.38. Totals were 9,234, 9,298 and 9,216 tokens/s, against 8,872 (on a busy host), 9,279 and 9,408.
+One pair of `workday` gave 12.96 / 19.09 against 13.73 / 19.52, with a median first token of 0.65 s against 0.56. That may be a real loss, and I have not traced it.

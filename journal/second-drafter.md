@@ -49,3 +49,8 @@ At first only lists that came before the firms' last answer were judged. In a te
 outside everything that had been prepared. Late lists now count too while it has no weight.
 
 From that test we guessed that it would add little with idle firms, and nothing to a drafter in line, which has no tree to show it. Both guesses were wrong: it gave 17% and 7%.
+
+## On the cluster
+
+At 249c51a, with 24 firms and in turn, the slowest 1% went from 20.14, 20.35 and 20.11 to 21.85, 22.46 and 22.06, and the total from about 9,250 to 10,270 tokens/s.
+So it gains 10%, where the simulator had 15. The stand-ins' second drafters take one more core.

@@ -90,7 +90,7 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
         str | None, _help("The host:port that workers are told, if not that of listen.", extra=_ADDRESS)
     ] = None
     drafter: Annotated[str | None, _help("The drafter's folder.", extra=_PATH)] = None
-    # Gains 16% on a simulated `peak`. Off because it needs an accelerator as strong as a
+    # Gains 10% on `peak`. It is off because it needs an accelerator as strong as a
     # firm's for each coordinator. Set it if there is one to spare, the firms' servers are busy, and a model
     # that guesses clearly better than `drafter` is too slow to replace it: journal/second-drafter.md.
     second_drafter: Annotated[
