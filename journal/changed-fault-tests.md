@@ -55,3 +55,5 @@ A fourth model, which wrote none of these, read them at cd7792a. It ran only the
 | `test_slow_disk` (93490f3) | Stricter: one more test, and the others start their nodes as before |
 | `test_bad_links` (609ffa8) | As strict. The pattern follows the added `?prompt=0`, and the test still waits until the request is held |
 | `…dropped_inside_the_driver_is_only_lost` (53fb707) | As strict. The fault moved to the method that the store now calls, and the test still checks that it fired |
+
+After that verdict `test_a_change_outlives_its_command_and_its_primary` was put back as it had been. The outage is not mended, so the test can fail when the newcomer takes its seat before it is frozen.

@@ -34,3 +34,5 @@ There is no lock around compiling: a fault test may freeze its holder, and every
 - Each test of the page starts a browser, for about 5 s of processor time with its page.
 - `nice` ranks processes only within one session, where Linux groups them so: at 19 in a session of its own, a busy loop got as much as one at 10. Each cluster has a session.
   All test processes, their replicated stores and the simulation share one, so those lose most when cores are short. A session for each test process is untried: Ctrl-C would miss it.
+
+At a higher priority the six firms' story still failed once, with a pause of 5.13 s against 5, while 26 other test processes ran and the host took a third of the time. It now runs alone, with the same limits.

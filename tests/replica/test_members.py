@@ -10,18 +10,15 @@ from pathlib import Path
 import pytest
 
 from enbanc.gateway.status.store import StoreWatch
-from enbanc.replica.config import StoreConfig
 from enbanc.replica.election import changes
-from enbanc.replica.election.etcd import Etcd
 from enbanc.replica.election.members import Members
-from enbanc.replica.health.status import discover, https
+from enbanc.replica.health.status import discover
 from enbanc.store import StoreError, open_store
 from enbanc.store.postgres.servers import postgres_address
-from enbanc.wire.identity.credentials import Role
 from tests.replica.load import loaded
 from tests.replica.test_disks import leave_behind
 from tests.replica.test_rejoining import superuser
-from tests.replica.trio import HOST, Trio, until
+from tests.replica.trio import Trio, until
 
 pytestmark = pytest.mark.heavy
 
@@ -52,15 +49,6 @@ async def reached(trio: Trio, condition: Callable[[Members], bool]) -> None:
     async with asyncio.timeout(120):
         while not condition((await discover(trio.address))[0]):  # noqa: ASYNC110
             await asyncio.sleep(0.01)
-
-
-async def unseated(trio: Trio, node: int, asked: int) -> None:
-    """Until then a newcomer is one of four in etcd, of which only one may fail."""
-    identity = trio.issue(Role.STORE, "onlooker")
-    config = StoreConfig(nodes=trio.nodes[:3], index=asked, data_dir=str(trio.root), identity=str(identity))
-    async with https(identity, 10) as client, asyncio.timeout(120):
-        while trio.nodes[node] in await Etcd(config, HOST, client).seats(trio.nodes[asked]):  # noqa: ASYNC110
-            await asyncio.sleep(0.05)
 
 
 async def test_clients_follow_as_every_node_is_replaced(trio: Trio) -> None:
@@ -131,7 +119,6 @@ async def test_a_change_outlives_its_command_and_its_primary(trio: Trio) -> None
         first.kill()
         await first.wait()
         await load.advance()
-        await unseated(trio, new, staying)
         trio.kill(new, primary)
         await load.advance()
         trio.start(new, primary)
