@@ -64,3 +64,23 @@ A test counts what a model really computes and restores, and compares that with 
 
 **Turns hurt ordinary work.** At 0657a91 every prompt of 4,096 tokens was long. On `workday`, where one in thirty is, the first token's p99 was 4.45 s where it had been 2, and the slowest 1% 10.3 where it had been 12.7 (with four coordinators, on a slower host).
 Turns pay only where a writing pass is dear or the read is long, so among short texts the bar is now 12,288.
+
+## Where it stands
+
+[The manual](../docs/contracts.md#measured) has three runs of f51ccc8. An earlier one, with seed 1, a beat of 0.2 s and a busy host, was better: 9.1 / 18.1, a ratio of 6.4 and 12.8, a p99 of 2.06 s for a text sent before, and 1.07 times the fewest tokens.
+Between them, [a deadlock](contracts-fault-check.md) was mended by letting an overdue read take writers' room. I suspect that, and did not measure it alone.
+
+The aim was 13 tokens/s for the slowest 1% with a ratio of 3. The slowest are drafts of 40 to 110 tokens that meet a stall, and get 0.5 to 0.6 of the median, so the median would have to be 22.
+The lanes would then make 6.2 requests a second, and a turn could last 0.19 s. In servers, of which a firm has four:
+
+| Reading | Bringing back | Scoring | Going over what is held | Passes' fixed time and stalls | All |
+| --- | --- | --- | --- | --- | --- |
+| 2.07 | 0.31 | 0.55 | 0.42 | 1.05 | 4.4 |
+
+So this design cannot meet both, and a ratio of 3 would need idle time besides. The sum does not rule out every design. Slower writers do not help either, since their texts then fill the room that reading needs.
+
+What I would try next:
+
+- In two of three runs the gateway's queue held texts that had been sent before. They cost no reading, and should pass a new contract that waits.
+- Keeping a quiet contract ready while there is room would save some of the second column.
+- Parking only the excess of a text would make a full server much cheaper.
