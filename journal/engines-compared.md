@@ -37,16 +37,25 @@ conda-forge's llama.cpp 9222 has no AVX instruction in its CPU library, which is
 
 ### On quiet cores
 
-[The manual](../docs/models.md#cost) has the speeds of SmolLM2-360M at `6c818ac`.
+[The manual](../docs/models.md#cost) has the speeds at `df60074`, which gave processors with only AVX2 [integer products of their own](integer-weights.md#avx2-df60074).
 
-| Aim | Floor | Goal | Measured |
-| --- | --- | --- | --- |
-| 64 sessions of 200 tokens, against its best format | 2 | 2.5 | **0.99: missed** |
-| 16 sessions of 2,000 | 2 | 2.5 | Time ran out after llama-server's 9.0 tokens/s in BF16 and 9.7 in Q4_0 |
-| One session, 8 bits against Q8_0 | 0.9 | 1.2 | 1.04: the goal is missed |
-| A token's time beyond its pass, at 8 bits | 2.5 ms | 1.5 | **3.0: missed.** It was 1.6 at 16 bits |
+| Aim | Floor | Goal | 360M at `6c818ac` | 360M at `df60074` | 8B-slice at `df60074` |
+| --- | --- | --- | --- | --- | --- |
+| 64 sessions of 200 tokens, our best format against its best | 2 | 2.5 | **0.99: missed** (88.9 tokens/s against Q4_0's 89.7) | 2.28: the goal is missed | 2.34: the goal is missed |
+| 16 sessions of 2,000 | 2 | 2.5 | Time ran out after llama-server's 9.0 tokens/s in BF16 and 9.7 in Q4_0 | 2.43: the goal is missed | 2.43: the goal is missed |
+| One session, 8 bits against Q8_0 | 0.9 | 1.2 | 1.04: the goal is missed (66.8 against 64.4) | **0.86: missed** (57.0 to 63.1 against 65.1 to 70.7) | 0.93: the goal is missed (23.5 to 26.4 against 26.8 to 28.1) |
+| A token's time beyond its pass, at 8 bits | 2.5 ms | 1.5 | **3.0: missed.** It was 1.6 at 16 bits | No usable figure. **3.3 at 4 bits: missed** | 2.5: the goal is missed |
 
 The last row is a token's time less that of a pass timed alone. So it leaves out what [looking ahead](lookahead.md) hides.
+For 360M at 8 bits it came to -2.4 ms: the pass alone, at 19.5 ms, took longer than a served token.
+
+**The first two rows do not show that the floor holds on quiet cores.** At `df60074` each is one run, with eight comparisons at once on four vCPUs each,
+at a load of 17 to 28, and a row's formats were split between two comparisons. llama-server's Q4_0 wrote 59.4 and 7.6 tokens/s of 360M, where it had written
+89.7 and 9.7 with six comparisons at once. Against those earlier figures the ratios would be 1.56 and 1.91, both under the floor.
+Q8_0 was not run with 2,000 tokens. "Timed out" in the manual means that a whole comparison's time, 160 s for one session and otherwise 440 s, ended before its last format did.
+
+The processor was an EPYC of family 25, model 1. In bare loops, four otherwise idle vCPUs did 198 G float32 multiply-adds a second in 256-bit vectors, and read 64 GB/s (medians of 3).
+By computation, a token at 8 bits reads 0.38 GB of 360M and 1.14 GB of the slice, so one session reached 35% and 46% of what memory allows.
 
 ## The profile and the roofline
 
