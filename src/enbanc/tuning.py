@@ -68,6 +68,9 @@ class Tuning:
     beat_grace_s: float = 0.03
     """A twin whose beat is this late is reported as frozen."""
 
+    delegated: float = 300
+    reader_backlog_s: float = 0.1
+
     # Long texts: worker/long_reads.py, placement/pairs.py, journal/long-texts.md
     long_text: float = 4096
     """From this many tokens a text keeps to two servers of each firm, and is read in passes of its own."""

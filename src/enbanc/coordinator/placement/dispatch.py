@@ -188,7 +188,9 @@ class Dispatch:
 
     def admit(self, slot: int, tag: int | None, room: Room) -> None:
         self._tags.pop(slot, None)
-        self._homes.place(slot, tag, room)
+        backlogs = [x.head.backlog_s for x in self._links.values() if self._is_reader(x)]
+        free = bool(backlogs) and sorted(backlogs)[len(backlogs) // 2] < self._tuning.reader_backlog_s
+        self._homes.place(slot, tag, room, delegates=free)
 
     def recall(self, slot: int, servers: bytes) -> None:
         self._homes.recall(slot, servers)
@@ -412,8 +414,12 @@ class Dispatch:
     def _enter(self, held: _Link) -> None:
         server, head = held.server, held.head
         row = True, head.warm, held.health, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
-        more = head.token_s, server.caps, held.budget, held.linked, True
+        more = head.token_s, server.caps, held.budget, held.linked, self._is_reader(held), True
         self._servers[server.firm, server.server] = *row, *more, *held.load
+
+    def _is_reader(self, held: _Link) -> bool:
+        number = held.server.server
+        return bool(self._tuning.delegated < math.inf and number % 4 == 3 and held.linked >> number - 3 & 7 == 7)
 
     def _retire(self, held: _Link) -> None:
         self._servers[held.server.firm, held.server.server] = 0

@@ -14,7 +14,7 @@ import numpy as np
 
 from enbanc.coordinator.placement import pairs
 from enbanc.coordinator.placement.health import Health
-from enbanc.coordinator.placement.loads import Loads, costs, is_overdue, other_than
+from enbanc.coordinator.placement.loads import Loads, costs, is_overdue, other_than, writing_costs
 from enbanc.coordinator.placement.losses import replace_absent, take_back
 from enbanc.coordinator.placement.pairs import next_in_line
 from enbanc.coordinator.placement.progress import Unread
@@ -67,6 +67,7 @@ _PLACE = np.dtype(
         ("checked", np.bool_),
         ("cold", np.bool_),  # its former home has restarted
         ("worthwhile", np.bool_),  # the firm has time for its copy, which otherwise ends with its cause
+        ("delegated", np.int64),  # its copy reads the prompt, until the text has this size
     ]
 )
 
@@ -109,12 +110,17 @@ def _review(
                 if copy == NONE or (is_overdue(home) and is_overdue(row[copy])):
                     salt = place["home"] if place["checked"] else session["salt"]
                     other = other_than(row, place["home"], salt)
+                    reader = place["home"] // 4 * 4 + 3
+                    if reader < len(row) and reader != place["home"] and row[reader]["reader"] and not is_overdue(row[reader]):
+                        other = reader
                     if session["long"] and not is_overdue(home):
                         other = next_in_line(row, session, place["home"])
                     if other != NONE and (is_overdue(home) or not row[other]["leaving"]):
                         place["copy"] = other
             elif place["proven"] > place["since"]:
                 place["copy"] = NONE
+            reads = place["copy"] != NONE and row[place["copy"]]["reader"] and row[place["copy"]]["health"] <= Health.LATE
+            place["delegated"] *= reads and slots[slot]["size"] < place["delegated"]
             _cast(place, row, few, session["long"], roles[firm, :, slot], sources[firm, :, slot])
     return roles, sources
 
@@ -148,7 +154,7 @@ def _cast(place: np.void, row: Records, few: bool, long: bool, roles: U8, source
     roles[copy] = STANDBY if reliable and not (few or place["checked"]) else STAND_IN
     if not linked or place["checked"]:
         return
-    if reliable:
+    if reliable and not place["delegated"]:
         sources[copy], place["excused_copy"] = home, NONE if few else copy
     elif row[copy]["health"] <= Health.LATE:
         sources[home] = copy
@@ -225,7 +231,7 @@ class Homes:
             slots, self._places, servers, Loads(servers, _count(slots, self._places, servers), self.span)
         )
 
-    def place(self, slot: int, tag: int | None, room: Room) -> None:
+    def place(self, slot: int, tag: int | None, room: Room, *, delegates: bool = False) -> None:
         """Find homes for a new slot.
 
         Sessions with one prefix-cache tag prefer the same homes, the more so the more there is to read.
@@ -234,7 +240,9 @@ class Homes:
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
         size, key = int(slots[slot]["size"]), int(slots[slot]["handle"] if tag is None else tag)
         position, loyalty = Affinity.of(key, 0 if tag is None else size, self._tuning)
-        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, NONE, NONE, False, False, False
+        self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, NONE, NONE, False, False, False, 0
+        if delegates and self._tuning.delegated <= size < self._tuning.long_text:
+            self._places["delegated"][slot] = size + 2
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
         roams = tag is not None and sessions <= _ROAMING_SESSIONS
         self._sessions[slot] = (
@@ -326,7 +334,7 @@ class Homes:
                 heirs = self._heirs(slot, firm, servers)
                 if len(heirs := heirs[each[firm, heirs] < np.inf]):
                     self._move(slot, firm, int(heirs[self._sessions[slot]["salt"] % len(heirs)]))
-        loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
+        loads = np.where(writing_costs(servers) < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
         self._lopsided_for = (self._lopsided_for + 1) * (most > _LOPSIDED * least + _SPARE_SESSIONS)
         room, longs = None, np.count_nonzero(self._sessions["long"] & (sizes > 0))

@@ -24,6 +24,7 @@ SERVER = np.dtype(
         ("caps", np.int64, 2),  # as `Server.caps`
         ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
         ("linked", np.int64),  # a bit for each twin that it exchanges state with, and watches
+        ("reader", np.bool_),  # it is home to no short text, and reads those of the three before it
         ("known", np.bool_),  # it is or has been present
         ("held", np.float64),  # these are as in `Load`
         ("ready", np.float64),
@@ -86,12 +87,18 @@ def costs(servers: Records) -> F64:
     return found
 
 
+def writing_costs(servers: Records) -> F64:
+    each = costs(servers)
+    return np.where(servers["reader"] & ((each < np.inf) & ~servers["reader"]).any(axis=1)[:, None], np.inf, each)
+
+
 def _line_up(servers: Records) -> I64:
     """For each position and firm, the server's number."""
-    counts = servers["present"].sum(axis=1)
+    writers = servers["present"] & ~servers["reader"]
+    counts = writers.sum(axis=1)
     positions = min(math.lcm(*counts[counts > 0].tolist()), _MOST_POSITIONS)
     ranks = ((np.arange(positions)[:, None] + 0.5) / positions * counts).astype(np.int64)
-    present_first = np.argsort(~servers["present"], axis=1, kind="stable")
+    present_first = np.argsort(~writers, axis=1, kind="stable")
     return np.asarray(present_first[np.arange(len(servers)), ranks])
 
 
@@ -118,7 +125,7 @@ class Loads:
 
     def __init__(self, servers: Records, sessions: F64, span: Span) -> None:
         """`sessions` counts those that have their home at each server. It is kept up to date."""
-        self._sessions, self._costs = sessions, costs(servers)
+        self._sessions, self._costs = sessions, writing_costs(servers)
         self._firms, self._homes = np.arange(len(servers)), _line_up(servers)
         self._own = _positions_in(span, len(self._homes))
         self.ours = np.zeros(servers.shape, np.bool_)
