@@ -10,14 +10,14 @@ from dataclasses import dataclass
 @dataclass(frozen=True)
 class Tuning:
     # When a coordinator sends: policy/clock.py
-    in_flight: float = 2
+    in_flight: float = 4
     """Batches that may await their answers at once. With 2, one is scored while the other travels."""
     patience: float = 0.018
     """Once half of the firms have answered a batch, the rest get this share of the time that took, for each
     token that a session gains in a round. A guess made without them risks the next round's tokens."""
     most_patience: float = 0.22
     """The most that this share can be."""
-    spacing: float = 0.36
+    spacing: float = 0.18
     """The least time between two batches, as a share of a batch's latency. Closer ones share a pass."""
     timeout_s: float = 0.7
     """The longest that a batch waits for half of the firms, or twice the usual latency if that is more."""
