@@ -27,11 +27,11 @@ The first two columns are fixed. Stalls follow the passes, and [the constants](r
 | None | `workday` | 21.4 | 14.9 / 20.8 | |
 | The reader | | 22.6 | 14.2 / 21.6 | Not run |
 
-**Top-ups** were measured with four coordinators on a slower host. They cost the workers 1.5 cores, which that machine does not have.
+**Top-ups** (54e2180) were measured with four coordinators on a slower host. They cost the workers 1.5 cores, which that machine does not have.
 In the same series `workday` gave 10.0 / 16.5 against 10.3 / 16.2, and `small-drafter` 21.2 / 24.2 against 20.8 / 24.0. They are only two constants, and might pay on separate machines.
 Where a turn's time is known beforehand, [one top-up just before it](long-texts.md#what-each-step-gained) gains 8%, and that is kept.
 
-**The reader** (branch `reader`) was also every session's copy, so it needed no further transfer of state, and stood in for stalls without disturbing the three that write.
+**The reader** (51ff61d) was also every session's copy, so it needed no further transfer of state, and stood in for stalls without disturbing the three that write.
 It raised the mean by 2 to 5%, but the first token's p99 went from 1.0 to 1.1 or 1.3 s on `peak` and from 1.5 to 2.3 on `workday`, and the slowest 1% fell.
 I expected it to run few, long passes. It ran nearly as many as the others, since every coordinator that had a prompt there asked it in every batch. I did not mend that.
 
