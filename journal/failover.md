@@ -106,3 +106,40 @@ A damaged node's vote counts only while no other is empty. The files stay where 
 
 **Left open.** A bad page in a table was not looked for [until later](bug-loss-7-blank-page.md). A former primary whose log is cut
 short after its last checkpoint opens, and is taken for an old disk.
+
+## What each fault cost
+
+The longest pause in the commits of 400 sessions, over three runs of each fault by `python -m tests.replica.pauses`. The three nodes
+shared 8 cores of one heavily loaded machine. These are the store's pauses alone; the chaos runs measure what clients see.
+The table does not include the check of pages at a node's start, or about 2 s of a rewind, since it was measured without them.
+
+| Node | Fault | Longest pause, s | In service again, s after its return |
+| --- | --- | --- | --- |
+| Primary | Frozen | 2.6 to 2.7 | 10 to 18 |
+| Primary | Killed | 2.9 to 3.4 | 22 to 49 |
+| Primary | Killed, back with an old disk | 2.7 to 3.1 | 11 to 16 |
+| Primary | Killed, back with an empty disk | 2.5 to 2.6 | 6 to 7 |
+| Standby | Frozen | 0.1 | 0.5 |
+| Standby | Killed | 0.1 to 0.2 | 12 to 15 |
+
+A primary that freezes just after another node has rejoined can cost about 4 s. A machine so overloaded that the primary is silent for
+`failover_after_s` gets a needless failover, which costs a pause and loses nothing.
+
+## Rare cases
+
+These limits hold in 0.4.0, beside those in the manual.
+
+- Of three nodes, all must vote if a new primary fails while the former one is being rewound.
+- A page or a part of `pg_xact` that goes bad while its node runs is found by the next check, a minute or more later. Reads of its rows get errors meanwhile. Rows that the primary overwrites in that time come back from the archive.
+- While another client of the database has over 64 savepoints that write in one transaction, a new copy does not open. A node that restarts replays its log from before them. If it no longer has that log, after a gigabyte, it cannot vote, and after a power cut the store stays down. enbanc uses no savepoints.
+- If a page of data has a wrong checksum on the primary, no copy succeeds while the third node is down.
+- A database that 0.2.0 made is checked only once a newer node has become its primary. The three records of transactions are then compared.
+- After most nodes restart at once, all must vote, even though the primary ran throughout. It cannot know that they chose no other meanwhile, nor that their disks are not old.
+- A slow standby saves up to twice `net.core.wmem_max` of log with each flush, or 16 MB if the node starts as root. Where that setting is 208 kB, a disk that flushes three times a second barely keeps up with 400 sessions, so raise it to 4 MB. If the other standby is lost, commits wait until this one has caught up.
+- A node that has crashed flushes each of its database's files, over a thousand, before it votes. No time limit cuts that short.
+- Upgrade nodes before you change their addresses. A `data_dir` with no `members.json` believes any list.
+- A slow node whose log is the longest must win an election.
+- A disk that is found damaged only at its node's start cannot show that another is old.
+- The check at a node's start takes 0.7 s, about 6 s for each GB that the system has cached, and about 12 ms for each MB of log since the last check. The node does not vote meanwhile.
+- A damaged node that wins an election rewrites its damaged tables on every node, even one that still had the page. If no archive has those rows, only a backup does.
+- While one of three nodes is being replaced, losing the newcomer and an old node stops the store until that old node returns, unless the newcomer went at least about 4 s earlier.

@@ -230,3 +230,49 @@ Over all seven it is 24.6 against 25.8, and first tokens take 1.10 s against 1.0
 
 The simulator does not show the loss: twelve seeds gave 28.0 at 9475897 and 24.5 at 5b9b6e0. In six seeds of d412510 the old bar for the needy gave 24.0 against 27.4, and a price of 0.6 gave 27.3 with 13% fewer passes.
 The aim, the prior and the longer reading were not tried apart.
+
+## The benchmark, summed up
+
+    ./run bench heavy                # every case
+    ./run bench heavy:lists,bodies
+
+100 lawyers play `peak`, with the same requests in every case, while one more user plays the case and ignores `Retry-After`.
+`nobody` runs first and last. On Linux the gateway and its child processes are capped at 1 GB together, by limits on each one's data.
+Before `choices` and `long-prompts` she floods the prefix caches, and the report says whether a lawyer's prompt survived.
+
+| At the firms | The heavy user |
+| --- | --- |
+| `long-prompts`, `many-long-prompts` | 4 or 340 lanes of 14,500-token prompts with `max_tokens` 1 |
+| `cancels` | 32 lanes submit such a prompt, and cancel after 0.5 s |
+| `top-p`, `hot` | 340 sessions with `top_p` 0.9, or with temperature 2 and `top_p` 0.999 |
+| `plain-k`, `plain-k-1`, `greedy` | 340 sessions under `uniform` with `k` 128 or 1, or under `renormalize` with `k` 1 |
+| `one-word` | 340 lanes of tiny prompts with `max_tokens` 1 |
+| `choices` | 3 lanes of completions with `n` 128 |
+
+| At a gateway | The heavy user |
+| --- | --- |
+| `lists`, `matters` | 200 lanes list 200 sessions with long prompts, or her 2,000 matters |
+| `searches` | 400 lanes search 20,000 sessions, and hang up after 2 s |
+| `stop-readers`, `live-readers` | 1,000 read a finished session with 16 long stop strings, or follow a running one |
+| `unread-answers` | 1,000 ask for a long session and never read it |
+| `bodies`, `nested-bodies` | 1,000 send 1 MB of text, or of empty JSON lists |
+| `exports`, `many-exports` | 1 or 100 export to Word |
+| `small-requests` | 3,000 ask for `/v1/me` |
+
+These are single runs with windows of 45 or 60 s, on four firms and a quiet 8-core machine. The firms' stalls move a figure by about 5%.
+With no heavy user the others had 58 tokens/s each (54 in the gateway's cases, which have one coordinator), and a first token within 0.95 s at p99.
+
+| Cases | Others' speed | Their first token, p99 |
+| --- | --- | --- |
+| At the firms | 81% or more | 1.23 s at most |
+| At a gateway, on either store. It peaked at 520 MB | 95% or more | 1.13 s at most |
+
+Fewer lawyers are quicker, and have more to lose. These are simulated, on four firms with three coordinators, and include the job's first seconds.
+
+| The other user | One lawyer keeps | Ten keep |
+| --- | --- | --- |
+| One ordinary session | 88% | |
+| 3 sessions | 75% | |
+| 10 sessions | 81% | |
+| 340 sessions | 80% | 94% |
+| 340 lanes of long prompts | 92% | 92% |

@@ -206,3 +206,30 @@ In both, new connections to the standby also read its catalogues from the disk. 
 The first guess was the kernel's own writeback of old pages, and neither sample shows that.
 
 Commits need only the flush, so a slow standby could pause its replay. But it must replay before it votes, and a checkpoint under way would go on. That has not been tried.
+
+## The rules and the waits, summed up
+
+| A node | Is noticed when | Then |
+| --- | --- | --- |
+| Has a full or stuck disk | It has under 32 MiB free, or has flushed nothing for twice `failover_after_s` | A primary is replaced. |
+| Is out of its clients' reach | Gateways, or coordinators, keep asking the standbys for a primary, and it hears from none | A primary is replaced. |
+| Loses packets | Over 7% of the segments on all its links are sent again, while the others are clean | A primary is replaced. |
+| Has a slow disk | A flush takes over 30 ms, and four times as long as on the best node | A standby puts off its checkpoints, and takes the log in larger pieces. A primary stays, and slows commits. |
+
+Replacing such a primary takes a majority of the nodes, in service and on disks that take writes. In an election, a node with any of these troubles lets a fit one win where
+that is safe. A gateway that alone cannot reach the store answers `/health`, `/ready` and the API with 503, and closes the streams that can resume elsewhere.
+
+This is the longest wait for a token, the first included, at 400 sessions on separate virtual machines. Each figure is one trial, and with no fault it was 1.3 to 1.9 s.
+The rows with a star had 24 firms, and the others four. With four, `enbanc status` named each cause within 2.2 s.
+
+| Fault | Goal, s | Longest wait, s |
+| --- | --- | --- |
+| The primary is cut from its clients only | 8 | 3.0 |
+| One gateway is cut from the store | 3 | 2.4, 2.6, 2.8 |
+| A standby does 100 operations a second, and the primary loses power | 8 | 4.9 |
+| A standby does 20, and the other loses power* | 5 | **8.2, 10.9, 18.5**. Streams under way: 6.3 to 11.7 |
+| The primary loses a fifth of its packets | 6 | 4.5 |
+| Both standbys lose power; from their return | 6 | 4.1, 5.1, 5.2 |
+| A standby is down and the primary's disk fills; from when space is freed* | 6 | 2.3, 5.1 |
+
+The slow standby misses its goal because replaying the log competes with saving it.

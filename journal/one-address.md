@@ -64,7 +64,7 @@ A doubling back-off reaches its cap within seconds, and then adds that cap to ev
 
 ## Measured
 
-[The manual](../docs/deployment.md#measured) has the waits. The first run of the upgrade gave 38 s for the operator's restart, since the test had left out the manual's `enbanc compile`. With it, 1.8 and 2.6 s.
+[The last section](#the-waits) has the waits. The first run of the upgrade gave 38 s for the operator's restart, since the test had left out the manual's `enbanc compile`. With it, 1.8 and 2.6 s.
 
 That store was small. With 100,000 sessions in PostgreSQL the migration took 34 s, 22 of them in one join that walked all of an index for each session. Giving the join the index's first column left 16 to 17 s,
 most of it in reading and decoding every session's request. So the 15 s that were the goal hold up to some 80,000 sessions, on a machine with a load of 25.
@@ -76,3 +76,19 @@ When a front's machine vanished, lawyers waited 1.2 s if only its coordinator's 
 A model that wrote none of this ran three firms: behind tinyproxy with a password, behind HAProxy (round robin, then least connections), and through the front. Each figure is of one run.
 An added coordinator had sessions 2.3 to 3.3 s after it listened. When a front's machine vanished, streams waited for up to 7.7 s: the proxy picked the dead address, and a route had one dial at a time, of 5 s.
 A dial that hangs now gets another beside it each second, and the longest such wait was 5.0 s. A front that is frozen, and so still accepts, cost 7.3 s before and after: each dial is a draw, and one coordinator needs a link to every firm.
+
+## The waits
+
+`./run test -m '' -n 0 -rP tests/firms` runs six stand-in firms with one server each and eight lawyers, in network namespaces on one shared 32-core machine, with a small SQLite store.
+
+| Event | Longest wait for text in three runs, s |
+| --- | --- |
+| The operator restarts, from 0.3.0 | 2.6 |
+| A firm restarts its only server | 2.6 |
+| A coordinator is added or retired | 0.2. The new one has sessions 0.9 s after it listens |
+| A front is killed | 1.3 |
+| The machine of a front and a coordinator vanishes | 4.3 |
+
+With one firm behind a proxy, a vanished front took 5.0 s and a frozen one 7.3 s, in one run with three firms.
+
+The migration adds to the restart, and grows with the store. For 100,000 sessions of 1,200 tokens on one PostgreSQL, `open_store` took 17 s on that machine.

@@ -65,7 +65,7 @@ In the first 30-minute run a coordinator went from 287 to 302 MB after minute 5,
 
 Since 05f7c4a nodes give freed memory back every 20 s, and the buffers are 64 MB in place of 256. We did not try dropping the allocator's settings altogether, which would bring back a page fault for every 4 KiB of every round's arrays.
 In a 38-minute trial of 51,700 sessions, a coordinator's private memory wandered between 180 and 190 MB from minute 2 on, and the buffers were full after 6 minutes. The gateway, which that trial left as it was, rose from 104 to 110 MB
-and stopped at minute 20. etcd rose by 0.3 MB a minute throughout. It keeps an hour of history and 10,000 log entries, so it should stop. In the [46-minute run](first-figures.md#memory-over-46-minutes) it fell for the first time at minute 43, too late to show a level. A store of 250 million tokens was [no slower](../docs/store.md#size-and-speed) with the smaller buffers.
+and stopped at minute 20. etcd rose by 0.3 MB a minute throughout. It keeps an hour of history and 10,000 log entries, so it should stop. In the [46-minute run](first-figures.md#memory-over-46-minutes) it fell for the first time at minute 43, too late to show a level. A store of 250 million tokens was [no slower](store.md#size-and-speed) with the smaller buffers.
 
 ## Long outputs slowed at their end
 

@@ -45,3 +45,7 @@ which is what protects other users ([shares.md](shares.md)).
 
 The migration took 1.3 s, and indexing 0.9 ms of processor time a session. Before indexing, a search that found
 nothing took 5.1 s. The file was 9,489 bytes a session before and 9,585 after.
+
+## With the inventory
+
+A search for a word that is in none of a user's 10,000 sessions spends 25 ms in SQLite and 70 ms in PostgreSQL, much of it proving that none is lost. These are medians on a busy 32-core machine.

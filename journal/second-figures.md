@@ -133,4 +133,4 @@ What `peak` used on one machine, at 17,500 tokens/s with 24 firms. A real model'
 | Store, SQLite | 0.23 |
 | A firm's server | 0.53 |
 
-PostgreSQL's primary needs more than that: it kept a machine of two vCPUs about 90% busy in some runs. [Heavy users](../docs/heavy-users.md) has the gateway's memory.
+PostgreSQL's primary needs more than that: it kept a machine of two vCPUs about 90% busy in some runs. [Fair shares](fair-shares.md#the-benchmark-summed-up) has the gateway's memory.

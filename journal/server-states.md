@@ -41,3 +41,13 @@ With coordinators of e57d2b1, which never say `MayLeave`, a server left after 5 
 A server that is the home of none of its sessions needs no word to know that it has a twin, so it now stays: 1.0 s.
 
 A server that began to score wrongly under load was the only one left out, among three and among four. In the run with four, 4 sessions had wrong tokens, which the manual allows before a disagreement shows; the one that was traced came from that server.
+
+## Disputes and the store
+
+The store keeps the dispute through every restart, and the other coordinators read it four times a second.
+The store refuses a commit from a coordinator that has missed one, and that commit's sessions are read from the store again.
+A coordinator whose last reading is over a second old sends no further commit until it has read them again.
+A reading takes two round trips to PostgreSQL. So up to about 300 ms a round trip, commits seldom wait. Beyond that they are two to four round trips apart, or about six with eight streams, and each carries more tokens: 1.2 s at 600 ms, and 4 s at 1 s.
+
+Until the store has a dispute, as in an outage, the firm's servers hold it, on their disks too. They tell every coordinator at once, or on connecting, and each saves it when it can.
+So it is lost only if its finder dies before it has reached the store or any of those servers.

@@ -3,7 +3,7 @@
 ## The problem
 
 Admission counted sessions, and nothing counted anything else. This is `34a7c3e` on SQLite under the cases of
-`bench heavy`, measured as in [the manual](../docs/heavy-users.md). Memory is not
+`bench heavy`, measured as in [its method](fair-shares.md#the-benchmark-summed-up). Memory is not
 given back at once, so a row includes what earlier ones left.
 
 | Case | Others' tokens/s | First token, p50, s | Slowest key check, s | Peak MB |

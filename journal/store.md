@@ -64,5 +64,26 @@ and a backup without sessions is small enough to take every few minutes. With no
 
 ## At scale
 
-The run in [the manual](../docs/store.md#size-and-speed) aimed at a billion tokens, and stopped at 966 million because the disk ran short.
+The run in [the next section](#size-and-speed) aimed at a billion tokens, and stopped at 966 million because the disk ran short.
 At 250 million tokens, on 8 cores and 32 GB, the worst ratio was 1.20 and 1.21 in two runs with the default cache of 64 MB, and 1.25 and 1.26 with 256 MB.
+
+## Size and speed
+
+`python -m tests.replica.scale --tokens 1000000000 --cache-mb 256` fills a replicated store with sessions sized as in `peak`, with a random
+one of two servers for each of 24 firms at every token. It then times the full store and an empty one in turn.
+These medians are from 966 million tokens in 2.2 million sessions. Each store ran on two
+nodes of one busy 32-core machine, with PostgreSQL 15.
+
+| Operation | Empty, ms | Full, ms | Ratio |
+| --- | --- | --- | --- |
+| Create a session | 3.7 | 3.9 | 1.06 |
+| Commit 3 tokens for each of 400 sessions | 10.2 | 13.2 | 1.29 |
+| Take over 400 sessions | 42.6 | 64.4 | 1.51 |
+| End a session | 9.8 | 10.9 | 1.11 |
+| Read a stored session from token 50 | 8.3 | 8.6 | 1.03 |
+| List 20 sessions of a history | 4.4 | 4.7 | 1.08 |
+
+A node holds 21.4 bytes for each output token, prompts, searchable text and indexes included. Tokens and provenance alone take 9.1. These figures leave out the inventory, whose cost was measured apart.
+
+For 10,000 sessions of 490 prompt and 410 output tokens, in one run on a busy 32-core machine: a backup from PostgreSQL took 2.8 s
+and 53 MB, a restore into SQLite 2.6 s, and a move 4.1 s. A link of 1 Mbit/s is enough unless one row, such as a tokenizer, is over 1.5 MB.

@@ -45,7 +45,7 @@ Not built: making the replicated write part of the read's own statement. It woul
 
 ## On separate machines
 
-[The manual](../docs/replicated-store.md#three-sites) has the method and the figures. The source was a068325 with the changes of 9b43f6f and 53fb707.
+[The last section](#the-runs) has the method and the figures. The source was a068325 with the changes of 9b43f6f and 53fb707.
 The kernel measured round trips of 11.7 to 41.4 ms to the firms. Two handshakes between sites took 30 and 36 ms. Packets were of up to 60,000 bytes, in tunnels.
 
 Two runs of seed 1 came before the alternating ones: 21.22 with no delay, on a068325, and 17.60 at 30 ms. In that one, the 14 slowest sessions all began in the first 20 s,
@@ -64,3 +64,25 @@ The later trials are of the other two sites, and do not stand in for this one.
 - Users are added one at a time, so the benchmark's 3,000 take 110 s at 30 ms. After the first two runs they were enrolled once, and their keys reused.
 - A failover took 3.5 to 4 s. In the one that was traced, the standby spent 1 s streaming the old timeline's last file again from its start.
 - Not measured: five store nodes, firms that dial through a front, and clients behind a proxy.
+
+## The runs
+
+In these runs each site was a virtual machine of 8 cores, with a store node, a gateway and two coordinators. Each of 24 firms had a machine, with the delay and cap of `small-drafter`
+set in the network, and no front. A third of the clients began at each gateway. The hosts were shared, and withheld much processor time after the first row.
+
+| `bench peak --window 40`, seed | Slowest 1% with no delay between sites | With round trips of 30 ms | Kept | Median first token, s |
+| --- | --- | --- | --- | --- |
+| 1 | 21.92 | 21.16 | 97% | 0.76 and 1.06 |
+| 2 | 16.88 | 12.97 | **77%** | 0.73 and 1.15 |
+| 3 | 13.13 | 12.82 | 98% | 0.86 and 1.59 |
+| 4 | 17.95 | 18.94 | 106% | 0.82 and 1.09 |
+
+Below, `python -m tests.sites.lawyers` played `peak` through the client, and after 30 s one site was cut off and lost its power. Each row is one trial.
+Nothing confirmed was lost, and all 5,392 texts equalled the reference. The goals are to keep 90% of the speed, and to go on within 8 s.
+
+| Site lost | Longest pause, s | Longest wait for a first token, s |
+| --- | --- | --- |
+| A, the primary's | 7.3 | 7.3 |
+| C, the primary's | 7.5 | 6.3 |
+| A, a standby's | 4.0 | 6.9 |
+| B, a standby's, which held 390 of the 400 sessions since the others were short of processor time | **8.9** | **8.9** |

@@ -40,3 +40,9 @@ At 30 endings a second that is 0.3% of a core at the store and 0.15% at a gatewa
 
 In a run of 509 sessions the report equalled the clients' own sums: 182,536 prompt and 101,800 output tokens. A firm frozen for 12 s got one pause of 10 s,
 since a pause begins after 2 s of silence.
+
+## Limits
+
+- Times are sampled twice a second, and a firm counts as away only after 2 s of silence. A gateway that stops can lose its last 10 s of them.
+- Sessions that ended before 0.4.0 are not counted, nor are the prompts of those that were open at the upgrade.
+- A lost total is repaired like any row. Damage to the entries of the last 10 s, which are not in a total yet, goes unnoticed.
