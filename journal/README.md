@@ -1,25 +1,16 @@
 # The journal
 
-Each entry records one design decision: the problem, the options and their numbers, and the wrong guesses. Its figures belong to the commits
-that it names. [The manual](../README.md#documentation) describes the product as it is.
+The journal says why enbanc is built as it is, and what was tried on the way. Its figures belong to the commits that they name.
+[The manual](../README.md#documentation) describes the product as it is today.
 
-The last column says whether an entry's choice still describes the code. A *record* holds measurements and decides nothing.
+There are four kinds of entry: [decisions](#decisions), [measurements](#measurements), [checks](#checks) and [bugs](#bugs).
+For the heart of the design, read [accept-rule](accept-rule.md), [reconstructions](reconstructions.md), [planner](planner.md), [homes](homes.md), [ownership](ownership.md) and [failover](failover.md).
 
-## Bugs
+## Decisions
 
-Each `bug-KIND-N-words.md` records one cause of a bug that 0.3.0 mends: who found it, how it showed, the fix, its test and its cost. The testers were models.
-`N` numbers the bugs of that kind that were known in 0.2.0, worst first, and `new` marks one that was found or confirmed later. A bug with several causes has several files,
-and a cause of several bugs is filed under one of them, to which the others link.
+Each gives the problem, the options with their numbers, and the wrong guesses. The last column says whether its choice still describes the code.
 
-| Kind | Means |
-| --- | --- |
-| `loss` | Something confirmed was lost or undone, or a store or backup failed its owner |
-| `wrong` | A wrong text or answer |
-| `leak` | A hidden name got out, or the wrong person got in |
-| `stop` | A crash or a hang |
-| `other` | Any other broken promise |
-
-## The rule and what firms send
+### The rule and what firms send
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
@@ -31,7 +22,7 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [penalties](penalties.md) | Penalties act on the blend, and a session can stop at its clause's end | Yes |
 | [evaluating](evaluating.md) | The blend's loss is measured without showing any firm's | Yes |
 
-## Scheduling
+### Scheduling
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
@@ -39,45 +30,42 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [learnt-odds](learnt-odds.md) | A guess's chance is learnt from verdicts | Yes |
 | [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
 | [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
+| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but room is now [leased](bug-stop-4-big-sessions-not-alone.md) |
+| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bug-stop-new-negative-penalties.md) now costs more |
+| [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
+| [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
+| [entropy](entropy.md) | Drafts chosen by chance times entropy gain 0.7% | Not built |
+
+### Firms' servers and links
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
 | [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The homes; [every session now has a copy](bug-stop-5-copies.md) |
 | [spans](spans.md) | Each coordinator keeps to a few groups of servers | Yes |
 | [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bug-stop-5-copies.md) |
 | [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bug-stop-5-copies.md) |
-| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but room is now [leased](bug-stop-4-big-sessions-not-alone.md) |
-| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bug-stop-new-negative-penalties.md) now costs more |
-| [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Yes, but [session-states](session-states.md) replaced its budget for open sessions |
-| [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
-| [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
-| [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
-| [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 | [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
-| [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
-| [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
-| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes |
-| [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
-| [entropy](entropy.md) | Drafts chosen by chance times entropy gain 0.7% | Not built |
-| [roofline](roofline.md) | A reader, top-ups and fewer coordinators each gain 2 to 5% in simulation, and none helps the slowest | A record |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
+| [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
+| [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
+| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
+| [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
+| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes, and it grows by [capabilities](../docs/protocol.md#capabilities) |
 
-## The first scheduler
+### The prefix cache and long prompts
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [baseline](baseline.md) | Commit `ef2c1b1` is the plain design to compare with | Only as the comparison |
-| [run-ahead](run-ahead.md) | Trees grow by each node's chance, and run ahead of a stalled firm | The idea; [planner](planner.md) replaced the code |
-| [odds](odds.md) | A fixed curve gives a guess's chance | No: [learnt-odds](learnt-odds.md) |
-| [price](price.md) | A node's price needs no model of the hardware | The idea; [planner](planner.md) replaced the code |
-| [rounds](rounds.md) | Rounds are clocked, and wait for a quorum | No: [overlap](overlap.md) |
-| [slowest](slowest.md) | Sessions are paced by their `max_tokens` | No: [planner](planner.md) |
-| [second-server](second-server.md) | A second server stays warm, and takes over on a stall | No: [homes](homes.md) |
-| [rivals](rivals.md) | The rival designs, each built and run | A record |
-| [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
-| [first-figures](first-figures.md) | The first release's speeds | A record |
-| [second-figures](second-figures.md) | The second release's speeds | A record |
-| [round-costs](round-costs.md) | What the fixes of 0.3.0 cost in speed | A record |
+| [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Yes, but [session-states](session-states.md) replaced its budget for open sessions |
+| [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
+| [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
+| [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
+| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes |
+| [storing-once](storing-once.md) | Long prompts are chunks that one user's sessions share | Yes |
+| [tokenizing-once](tokenizing-once.md) | Where a text can be cut without changing its tokens | Yes |
 
-## Drafters and models
+### Drafters and models
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
@@ -99,19 +87,14 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
 | [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
 | [model-folders](model-folders.md) | Everything in a folder is used or refused, and the check shows the loss | Yes |
-| [engines-compared](engines-compared.md) | The Transformers back end's speed beside Transformers and llama.cpp | A record |
 
-## The gateway and the page
+### The gateway
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
 | [streams](streams.md) | aiohttp serves streams from one list for each session | Yes |
 | [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
 | [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | Yes |
-| [storing-once](storing-once.md) | Long prompts are chunks that one user's sessions share | Yes |
-| [tokenizing-once](tokenizing-once.md) | Where a text can be cut without changing its tokens | Yes |
-| [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
-| [contracts-on-the-page](contracts-on-the-page.md) | Reading ahead is a hidden session | Yes |
 | [slow-drafts](slow-drafts.md) | Sessions' accounts and the status come from the same samples | Yes |
 | [metrics](metrics.md) | The accepting gateway times a session | Yes |
 | [usage](usage.md) | An ending inserts an entry, which gateways add up | Yes |
@@ -120,18 +103,25 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [shares](shares.md) | Users share a gateway's time and memory | Yes |
 | [responses](responses.md) | The Responses API has one event for each token, so it resumes anywhere | Yes |
 | [tidying](tidying.md) | The gateway tidies text prompts, and the first token is drawn again until it brings a trailing space | Yes |
-| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
-| [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
-| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes, but [every sign-in now asks for a login](bug-leak-5-provider-not-asked.md) |
-| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bug-leak-4-stale-preview.md) |
 | [search](search.md) | Gateways index ended sessions, with a filter for each block | Yes |
+
+### The page, masking and sign-in
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bug-leak-4-stale-preview.md) |
+| [contracts-on-the-page](contracts-on-the-page.md) | Reading ahead is a hidden session | Yes |
+| [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | Yes |
+| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
+| [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
 | [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Yes. It replaces the clocks and copies of many `bug-leak` entries |
 | [names-and-nothing-else](names-and-nothing-else.md) | A first word stays out of a name only if it is surely a verb, and a party has one number | Yes |
-| [fresh-logins](fresh-logins.md) | The gateway demands a recent login and spends it once, and which cases nobody can tell apart | Yes |
-| [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | Yes |
+| [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
 | [markdown-subset](markdown-subset.md) | Markdown is a stated subset | Yes |
+| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes, but [every sign-in now asks for a login](bug-leak-5-provider-not-asked.md) |
+| [fresh-logins](fresh-logins.md) | The gateway demands a recent login and spends it once, and which cases nobody can tell apart | Yes |
 
-## The store and faults
+### The store and faults
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
@@ -142,9 +132,6 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes, with new rules for [rewinds](bug-loss-1-rewind.md), [the leader key](bug-loss-2-leader-key.md), [timelines](bug-loss-3-timelines.md) and [pages](bug-loss-7-blank-page.md) |
 | [half-working](half-working.md) | A primary that half works is replaced too | Yes |
 | [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | Yes, as "The redesign" leaves it |
-| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
-| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes, and it grows by [capabilities](../docs/protocol.md#capabilities) |
-| [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
 | [takeovers-back-off](takeovers-back-off.md) | Circles of takeovers end, and real ones are no slower | Yes |
 | [inventory](inventory.md) | A read proves that it is whole, and a repair brings back only what the inventory lists | Yes |
 | [shared-damage](shared-damage.md) | A damaged node that no election can do without is reprieved | Yes |
@@ -156,23 +143,64 @@ and a cause of several bugs is filed under one of them, to which the others link
 | [archive](archive.md) | Each store node keeps an archive, in which lost rows are found by bisection | Yes |
 | [unverified-outcomes](unverified-outcomes.md) | A record of transactions that cannot be checked is compared with the other nodes' | Yes |
 
-## Measuring and checking
+### Ways of testing
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
 | [measuring](measuring.md) | A TCP relay emulates the links, and what counts as a session's speed | Yes; the relay now has several processes |
 | [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes; the coarse model is only in history |
 | [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
-| [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs | Yes |
-| [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before | A record |
-| [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 | A record |
-| [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive | A record |
-| [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins | A record |
-| [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it | A record |
-| [starved-ci](starved-ci.md) | Why four tests failed on a starved machine | A record |
-| [three-sites](three-sites.md) | What 30 ms between sites costs, and losing one | A record |
-| [real-long-contracts](real-long-contracts.md) | 30,000 tokens, parking and kills on real networks | A record |
-| [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms | A record |
-| [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses | A record |
-| [chaos-runs](chaos-runs.md) | What each fault cost the first release | A record |
-| [deployment](deployment.md) | What went wrong in following the deployment guide | A record |
+
+### The first scheduler
+
+| Entry | Decides | Still so? |
+| --- | --- | --- |
+| [baseline](baseline.md) | Commit `ef2c1b1` is the plain design to compare with | Only as the comparison |
+| [run-ahead](run-ahead.md) | Trees grow by each node's chance, and run ahead of a stalled firm | The idea; [planner](planner.md) replaced the code |
+| [odds](odds.md) | A fixed curve gives a guess's chance | No: [learnt-odds](learnt-odds.md) |
+| [price](price.md) | A node's price needs no model of the hardware | The idea; [planner](planner.md) replaced the code |
+| [rounds](rounds.md) | Rounds are clocked, and wait for a quorum | No: [overlap](overlap.md) |
+| [slowest](slowest.md) | Sessions are paced by their `max_tokens` | No: [planner](planner.md) |
+| [second-server](second-server.md) | A second server stays warm, and takes over on a stall | No: [homes](homes.md) |
+| [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
+
+## Measurements
+
+| Entry | Records |
+| --- | --- |
+| [roofline](roofline.md) | A reader, top-ups and fewer coordinators each gain 2 to 5% in simulation, and none helps the slowest |
+| [rivals](rivals.md) | The rival designs, each built and run |
+| [engines-compared](engines-compared.md) | The Transformers back end's speed beside Transformers and llama.cpp |
+| [three-sites](three-sites.md) | What 30 ms between sites costs, and losing one |
+| [real-long-contracts](real-long-contracts.md) | 30,000 tokens, parking and kills on real networks |
+| [first-figures](first-figures.md) | The first release's speeds |
+| [second-figures](second-figures.md) | The second release's speeds |
+| [round-costs](round-costs.md) | What the fixes of 0.3.0 cost in speed |
+
+## Checks
+
+| Entry | Records |
+| --- | --- |
+| [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs |
+| [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before |
+| [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 |
+| [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive |
+| [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins |
+| [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it |
+| [starved-ci](starved-ci.md) | Why four tests failed on a starved machine |
+| [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms |
+| [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses |
+| [chaos-runs](chaos-runs.md) | What each fault cost the first release |
+| [deployment](deployment.md) | What went wrong in following the deployment guide |
+
+## Bugs
+
+Each `bug-*.md` records one cause of a bug. They have [an index of their own](bugs.md), by kind:
+
+| Kind | Means |
+| --- | --- |
+| [Losses](bugs.md#losses) | Something confirmed was lost or undone, or a store or backup failed its owner |
+| [Wrong answers](bugs.md#wrong-answers) | A text or an answer was wrong |
+| [Leaks](bugs.md#leaks) | A hidden name got out, or the wrong person got in |
+| [Stops](bugs.md#stops) | Something crashed or hung |
+| [Others](bugs.md#others) | Some other promise was broken |

@@ -42,7 +42,7 @@ conda-forge's llama.cpp 9222 has no AVX instruction in its CPU library, which is
 | Aim | Floor | Goal | 360M at `6c818ac` | 360M at `df60074` | 8B-slice at `df60074` |
 | --- | --- | --- | --- | --- | --- |
 | 64 sessions of 200 tokens, our best format against its best | 2 | 2.5 | **0.99: missed** (88.9 tokens/s against Q4_0's 89.7) | 2.28: the goal is missed | 2.34: the goal is missed |
-| 16 sessions of 2,000 | 2 | 2.5 | Time ran out after llama-server's 9.0 tokens/s in BF16 and 9.7 in Q4_0 | 2.43: the goal is missed | 2.43: the goal is missed |
+| 16 sessions of 2,000 | 2 | 2.5 | Only llama-server was measured: 9.0 tokens/s in BF16 and 9.7 in Q4_0 | 2.43: the goal is missed | 2.43: the goal is missed |
 | One session, 8 bits against Q8_0 | 0.9 | 1.2 | 1.04: the goal is missed (66.8 against 64.4) | **0.86: missed** (57.0 to 63.1 against 65.1 to 70.7) | 0.93: the goal is missed (23.5 to 26.4 against 26.8 to 28.1) |
 | A token's time beyond its pass, at 8 bits | 2.5 ms | 1.5 | **3.0: missed.** It was 1.6 at 16 bits | No usable figure. **3.3 at 4 bits: missed** | 2.5: the goal is missed |
 

@@ -76,7 +76,7 @@ This took many guesses, and the goal of 5 s is missed. The fault is a standby at
 | No larger buffer, but the coming files of log are read into the cache | 11.4, 9.7 | That was the main cause. |
 | Both, and compressed page images | 8.2, 7.4 | Streams now waited 3.5 s at most. The rest were first tokens. |
 | Look-ups overlap, and statements gather for a moment in place of queueing (2932f43) | 5.1, 12.6, 22.1, 22.7 | The first was a fluke. In the last, sampled, the disk was reading again: these kernels drop pages that lie unused, with 7 GB free. |
-| The coming files are read over and over (889f419) | 10.9 | One trial, whose cause I had no time to trace. |
+| The coming files are read over and over (889f419) | 10.9 | One trial, whose cause was not traced. |
 
 The log arrives in pieces that end in mid-page. In a reused file that has left the cache, the kernel must read that page before it
 writes, so the disk spent half its operations on reads. A young store hides this, since it fills new files with zeros. That is why the

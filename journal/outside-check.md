@@ -2,7 +2,7 @@
 
 ## The problem
 
-Tests written beside the code share its assumptions. `tests/independent/` was written from the brief and the manual alone, to
+Tests written beside the code share its assumptions. `tests/independent/` was written from the requirements and the manual alone, to
 see whether the product does what its pages say.
 
 ## Choices

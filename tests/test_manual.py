@@ -11,7 +11,8 @@ from markdown_it import MarkdownIt
 from markdown_it.token import Token
 
 ROOT = Path(__file__).parents[1]
-PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", ROOT / "journal/README.md", *ROOT.glob("docs/*.md")]
+INDEXES = [ROOT / "journal/README.md", ROOT / "journal/bugs.md"]
+PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", ROOT / "tests/README.md", *ROOT.glob("docs/*.md")]
 
 
 @functools.cache
@@ -41,7 +42,7 @@ def test_the_manual_names_only_files_headings_and_tests_that_exist() -> None:
     sources = "\n".join(file.read_text(encoding="utf-8") for file in ROOT.glob("tests/**/test_*.py"))
     tests = set(re.findall(r"^\s*(?:async )?def (test_\w+)", sources, re.MULTILINE))
     missing = []
-    for page in PAGES:
+    for page in PAGES + INDEXES:
         for link in map(urlsplit, targets(page)):
             file = page.parent / link.path if link.path else page
             if not link.scheme and (

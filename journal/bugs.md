@@ -1,0 +1,353 @@
+# The bugs' records
+
+Each file records one cause of a bug that was found before 0.3.0: how it showed, the fix, its test and its cost. The testers were models.
+A number in a file's name ranks the bug among those of its kind that were known in 0.2.0, worst first. A bug with several causes has several files.
+
+The records describe 0.3.0, and so do the words "open" and "partly fixed" in them. Later designs replaced many of their fixes:
+
+| Bugs about | Are now prevented by |
+| --- | --- |
+| The order of a Hide and a release | [choice-versions](choice-versions.md) |
+| Sign-in and the next person at a browser | [fresh-logins](fresh-logins.md), as far as they can be |
+| Styles and tags in Markdown | [markdown-subset](markdown-subset.md) |
+| Blank pages and lost rows | [inventory](inventory.md) and [archive](archive.md) |
+| Servers that drain, hang or disagree | [server-states](server-states.md) |
+
+## Losses
+
+- [One lost disk during a rewind lost confirmed data](bug-loss-1-rewind.md)
+- [A deposed primary retook the leader key](bug-loss-2-leader-key.md)
+- [Timeline numbers were reused](bug-loss-3-timelines.md)
+- [The scheduled backup overwrote the only good one](bug-loss-4-backup-of-an-empty-store.md)
+- [A backup replaced the only copy of a setting, term or precedent](bug-loss-4-settings-terms-and-precedents.md)
+- [A late write brought a deleted session back](bug-loss-5-late-write.md)
+- [Promoting an asynchronous standby of your own PostgreSQL lost commits](bug-loss-6-asynchronous-standby.md)
+- [A subscriber acknowledged in a standby's place, and a new one stopped everybody](bug-loss-6-subscriber.md)
+- [A damaged page won an election and spread](bug-loss-7-blank-page.md)
+- [A restore cut short a session that had finished](bug-loss-8-restore-and-retired-roster.md)
+- [A backup was not one moment](bug-loss-9-backup-is-one-moment.md)
+- [A damaged backup restored without complaint](bug-loss-10-backup-digest.md)
+- [One damaged record ended a coordinator at every start](bug-loss-10-coordinator.md)
+- [One damaged record killed every gateway](bug-loss-10-gateway-bad-record.md)
+- [`--removals` took a stale file as current](bug-loss-11-stale-removals.md)
+- [A full backup given as `--removals` missed a cancellation](bug-loss-12-missed-cancellation.md)
+- [A restore had no owner, and changed its target before checking it](bug-loss-13-two-restores.md)
+- [A move that ended between its last two writes left both stores closed](bug-loss-14-commit-point.md)
+- [A term's key did not fit PostgreSQL's index](bug-loss-14-long-term.md)
+- [A move that could not finish left both stores closed](bug-loss-14-stranded-move.md)
+- [Of two roster changes at once, one was lost](bug-loss-15-roster-changes.md)
+- [A relative `store` followed the working folder](bug-loss-16-relative-store.md)
+- [A restart after a failover was taken for damage](bug-loss-17-foreign-history.md)
+- [A copy never fitted on a disk that was 75% full](bug-loss-18-no-room.md)
+- [A former primary that returned late idled for 300 s](bug-loss-19-late-return.md)
+- [No backup could be taken from a full disk](bug-loss-20-backup-of-a-full-disk.md)
+- [A refused restore had migrated its target](bug-loss-21-refused-restore.md)
+- [An interrupted import left keys that nobody saw](bug-loss-22-interrupted-import.md)
+- [A backup of a damaged store overwrote the only good copy](bug-loss-new-backup-of-a-damaged-store.md)
+- [Times and totals could not tell whether a backup held something that the store lacked](bug-loss-new-backups-compare-content.md)
+- [A blank sector of `pg_xact` won an election](bug-loss-new-blank-outcomes.md)
+- [A restored store replaced the only backup with all of a cancelled text](bug-loss-new-cancelled-text.md)
+- [A full disk was taken for damage](bug-loss-new-full-disk-taken-for-damage.md)
+- [A damaged standby forgot at a restart that the other disks were old](bug-loss-new-hold-forgotten.md)
+- [After failovers, a sound node looked for its log under the wrong timeline](bug-loss-new-log-of-wrong-timeline.md)
+- [A moved file could be moved again, and could lack its installation's id](bug-loss-new-move-identity.md)
+- [Two kinds of damage got round the check of `pg_xact`](bug-loss-new-outcomes-unchecked.md)
+- [Through PgBouncer the tables went to `public`](bug-loss-new-pooler.md)
+- [A sound node was condemned for log that it had rightly recycled](bug-loss-new-recycled-log-condemned.md)
+- [A return to an earlier roster left nothing that a backup could miss](bug-loss-new-return-to-a-roster.md)
+- [The first backup after a restore or move compared no roster or tokenizer](bug-loss-new-rosters-unchecked-after-a-restore.md)
+- [A file of log that was cut short passed for a missing one](bug-loss-new-short-log.md)
+- [Two names for one SQLite file took different locks](bug-loss-new-sqlite-symlink.md)
+- [Suspected losses on a store node's machine](bug-loss-new-store-machines.md)
+- [A restore undid a retention period that 0.2.0 had set](bug-loss-new-unmarked-retention.md)
+- [One wrong bit in the seal ended the check of `pg_xact`](bug-loss-new-wrong-seal.md)
+
+## Wrong answers
+
+- [A model that was overwritten while served was blended under its old fingerprint](bug-wrong-1-overwritten-model.md)
+- [A server that had contradicted its twin was still blended](bug-wrong-2-disputed-servers.md)
+- [A masked session had two texts](bug-wrong-3-two-texts.md)
+- [A cancelled response looked complete to Vercel's AI SDK](bug-wrong-4-cancelled-response.md)
+- [A continuation revealed names that she had removed](bug-wrong-5-unused-placeholders.md)
+- [Two models that score differently had one fingerprint](bug-wrong-6-fingerprint.md)
+- [A prompt that was tidied twice differed from the reference](bug-wrong-7-tidied-twice.md)
+- [The previous release started on a newer store](bug-wrong-8-going-back.md)
+- [A fraction that was inserted and then deleted left its brackets](bug-wrong-9-deleted-fraction.md)
+- [A tracked insertion in a Word equation vanished](bug-wrong-9-insertion-in-equation.md)
+- [A drop cap split its word](bug-wrong-10-drop-cap.md)
+- [A visible table row was left out](bug-wrong-10-hidden-row-mark.md)
+- [A list that restyles a level was numbered from 0](bug-wrong-10-list-override.md)
+- [The differences from LibreOffice](bug-wrong-10-yardstick.md)
+- [Markdown with embedded HTML was misread in five ways](bug-wrong-11-embedded-html.md)
+- [Markdown moved clause numbers, and kept a struck-out word](bug-wrong-11-markdown.md)
+- [Model text was credited to the lawyer](bug-wrong-12-opening-credited.md)
+- [One request had two rosters](bug-wrong-13-one-roster.md)
+- [After the upgrade, a repeated `roll-out` went back to the old model](bug-wrong-14-former-fingerprint.md)
+- [A second `roll-out` went back to the old model](bug-wrong-14-repeated-roll-out.md)
+- [`up` with new weights seated a removed firm](bug-wrong-14-up-with-new-weights.md)
+- [An audit said `model_not_served` of a model that was served](bug-wrong-15-audit-panel.md)
+- [Sessions failed because the server that could serve them was away](bug-wrong-16-absent-server.md)
+- [A session failed on a tie that the rule decides](bug-wrong-17-ties.md)
+- [A session that waited for a silent firm showed `running`](bug-wrong-18-hidden-pause.md)
+- [History repeated sessions after a move or restore](bug-wrong-19-history-after-a-move.md)
+- [A search missed words, and matched a template's](bug-wrong-19-search.md)
+- [A separator that the tokenizer cannot spell was dropped](bug-wrong-20-separator.md)
+- [Markdown with badly nested HTML lost visible words, and kept unseen ones](bug-wrong-new-badly-nested-html.md)
+- [In a store outage, only one coordinator knew of a dispute](bug-wrong-new-dispute-in-an-outage.md)
+- [A coordinator that could not read the store committed tokens of a disputed server](bug-wrong-new-dispute-unheard.md)
+- [A response with no text vanished from its conversation](bug-wrong-new-empty-reply.md)
+- [An evaluation was called refused while the willing server restarted](bug-wrong-new-evaluation-refused-by-absence.md)
+- [Struck-out text left false spaces](bug-wrong-new-gap-for-struck-text.md)
+- [A page of history skipped sessions after a second restore](bug-wrong-new-history-after-two-restores.md)
+- [History missed a matter whose label had spaces around it](bug-wrong-new-history-label-spaces.md)
+- [After a change of roster, a hung firm goes unnamed for the new one](bug-wrong-new-hung-firm-unnamed-for-new-roster.md)
+- [An import that was run again gave every lawyer two accounts](bug-wrong-new-import-run-again.md)
+- [Masking took a revision's instruction for names](bug-wrong-new-instruction-masked.md)
+- [A session failed although a twin with a lower cap could have written it](bug-wrong-new-lesser-twin-not-tried.md)
+- [A Markdown blank took other text with it](bug-wrong-new-markdown-blanks.md)
+- [A prompt's own Party 1 could come back as a name](bug-wrong-new-own-label-in-other-spacing.md)
+- [A hung firm went unnamed while another coordinator's session awaited room](bug-wrong-new-pause-hidden-by-waiting-room.md)
+- [A valid plain `k` got 400 while a server restarted](bug-wrong-new-plain-k-during-a-restart.md)
+- [A published file did not match its own upload](bug-wrong-new-published-file-does-not-match.md)
+- [An earlier start passed for the newly masked text](bug-wrong-new-replay-passes-for-masked.md)
+- [A search matched a layout's words](bug-wrong-new-search-reads-layout.md)
+- [Clause numbers went back after "Set numbering value"](bug-wrong-new-set-numbering-value.md)
+- [A new roster hid a firm's silence for two more seconds](bug-wrong-new-silence-restarts-with-a-roster.md)
+- [The status says that others get answers from a hung firm that they ask nothing](bug-wrong-new-status-believes-idle-coordinators.md)
+- [Style rules dropped visible text, and animations were slow](bug-wrong-new-style-rules-drop-text.md)
+- [With two coordinators cut off from different firms, all sessions named the same one](bug-wrong-new-two-cuts-name-one-firm.md)
+- [`--published` ignored a wrong or withdrawn id](bug-wrong-new-unknown-published-id.md)
+- [A white space joined two words](bug-wrong-new-unseen-space.md)
+
+## Leaks
+
+- [The record of removals held clients' names](bug-leak-1-removals-record.md)
+- [Keys were checked and written in two steps](bug-leak-2-key-outlives-revocation.md)
+- [Hiding one term unhid another](bug-leak-3-page-folds-terms.md)
+- [Hiding a second spelling unhid the first](bug-leak-3-second-spelling.md)
+- [The preview showed a name as hidden, and it was sent](bug-leak-4-stale-preview.md)
+- [A release that she could not see reached another matter](bug-leak-4-unseen-release.md)
+- [During an outage he typed his key and got her account](bug-leak-5-outage-form.md)
+- [A colleague entered her account through the provider's cookie](bug-leak-5-provider-not-asked.md)
+- [A crash lost a matter's hidden term](bug-leak-6-choices-with-session.md)
+- [An older release overruled a later Hide](bug-leak-7-older-release.md)
+- [Only one of two referred responses stayed masked](bug-leak-8-referred-responses.md)
+- [A stolen kit could not be revoked before the first roster](bug-leak-9-revoke-before-roster.md)
+- [`ca revoke` with another authority's folder said "Revoked"](bug-leak-10-other-authority.md)
+- [Of several revocations at once, some were lost](bug-leak-10-revocations-at-once.md)
+- [One start of a stale coordinator turned `ca revoke` round](bug-leak-10-stale-coordinator.md)
+- [A revoked key acted through a waiting request](bug-leak-11-revoked-key-acts.md)
+- [Each spelling of a label had its own terms](bug-leak-12-labels.md)
+- [Names outlived deletion through a restore, or a stopped backup](bug-leak-13-restore-and-stopped-backup.md)
+- [Two deletions at once left a matter's names](bug-leak-13-two-deletions.md)
+- [White on white was still read inside a shaded cell](bug-leak-14-nearest-ground.md)
+- [White text in a styled table was sent to the firms](bug-leak-14-white-text-in-table.md)
+- [Part of a link or of a wrapped email stayed readable](bug-leak-15-links-and-emails.md)
+- [An audit got a fresh reserve](bug-leak-16-audit-reserve.md)
+- [A backdated token lets a colleague in (partly fixed)](bug-leak-backdated-token.md)
+- [A detected address that ran into the next message was sent in clear](bug-leak-new-address-across-messages.md)
+- ["Three alternatives" repeated a release over a later Hide](bug-leak-new-alternatives-repeat-a-release.md)
+- [A Hide missed a term without its ampersand, and short plurals](bug-leak-new-ampersand-and-short-plurals.md)
+- ["Try another seed" repeated a release over a later Hide](bug-leak-new-another-seed-repeats-a-release.md)
+- [A restore erased the terms of a matter that got its key during the backup](bug-leak-new-backup-misses-a-matters-key.md)
+- [A step of the clock let a tab that she had left keep her key](bug-leak-new-clock-step-keeps-a-key.md)
+- [A refused release lived on in drafts and backups](bug-leak-new-copied-release.md)
+- [Your own PostgreSQL was reached without a check of who answered](bug-leak-new-database-tls.md)
+- [A store node with an expired certificate followed no revocations](bug-leak-new-expired-store-node.md)
+- [A continuation sent a name that its parent's matter had found](bug-leak-new-found-in-parents-matter.md)
+- [A name that the parent's matter had found was sent by the second continuation](bug-leak-new-found-name-in-second-continuation.md)
+- [A gateway's wrong clock let a release take back a later Hide](bug-leak-new-gateway-clocks.md)
+- [A half-renewed identity folder kept an old revocation list](bug-leak-new-half-renewed-folder.md)
+- [A release that waited at a frozen gateway took back a later Hide](bug-leak-new-held-up-release.md)
+- [A slow answer from a fast store dated a Hide too early](bug-leak-new-hide-dated-early.md)
+- [LangChain's old output format passes masked text back without its id](bug-leak-new-langchain-drops-ids.md)
+- [The path of a link with no scheme, or with capitals, was sent](bug-leak-new-links-without-scheme.md)
+- [A link took in the name below it, and the matter forgot that name](bug-leak-new-name-below-a-link.md)
+- [Releasing a Hide from 0.2.0 took back those of other matters](bug-leak-new-old-hides-share-a-stamp.md)
+- [A masked response's output, passed back as input, was sent unmasked](bug-leak-new-output-passed-back.md)
+- [An upgrade step left redacted text published](bug-leak-new-precedent-published-twice.md)
+- [Half of a range of amounts was sent](bug-leak-new-range-of-amounts.md)
+- [A redaction in a text box was read](bug-leak-new-redaction-in-opaque-box.md)
+- [Redacted words, and others that no reader sees, were sent](bug-leak-new-redactions.md)
+- [A release took back a Hide that was not yet saved](bug-leak-new-release-of-unsaved-hide.md)
+- [A repeated release undid a Hide that came between its attempts](bug-leak-new-repeated-release.md)
+- [The page sent a prompt that she had taken back](bug-leak-new-repeated-start.md)
+- [After the upgrade, a restore forgot a Hide that was older than the backup](bug-leak-new-restore-forgets-an-old-hide.md)
+- [A restore forgot terms that were hidden before the time that it printed](bug-leak-new-restore-misdates-terms.md)
+- [An authority from a backup said "Revoked", and the firm served on](bug-leak-new-restored-authority.md)
+- [A revoked store node stayed primary](bug-leak-new-revoked-store-primary.md)
+- [A name that one continuation hid was sent by the next](bug-leak-new-second-continuation.md)
+- [A short hidden term, or the rest of a link, stayed readable](bug-leak-new-short-terms-and-marks.md)
+- [Asking for TLS turned the check of the server off](bug-leak-new-ssl-true.md)
+- [A step of the store's clock let a repeated release take back a later Hide](bug-leak-new-store-clock-steps.md)
+- [Real Markdown tags were taken for blanks](bug-leak-new-tags-taken-for-blanks.md)
+- [Transparent text was read, and white text that an effect shows was dropped](bug-leak-new-transparent-text.md)
+- [A refused release stayed if she deleted its session](bug-leak-new-undoing-a-release.md)
+- [Undoing a refused release missed a draft that had copied it, or brought back deleted terms](bug-leak-new-undone-release.md)
+- [A colleague could finish her half-done sign-in](bug-leak-new-unfinished-sign-in.md)
+- [An unrelated style rule let a Markdown redaction through](bug-leak-new-unrelated-style-rule.md)
+- [A link that wrapped in a precedent was sent in part](bug-leak-new-wrapped-link-in-precedent.md)
+- [The end of a wrapped or very long link was sent](bug-leak-new-wrapped-links.md)
+
+## Stops
+
+- [An outage made a worker drop the roster's model](bug-stop-1-model-dropped.md)
+- [A long run of accents froze a gateway](bug-stop-2-long-run-of-accents.md)
+- [Repeating prompts jammed every coordinator](bug-stop-3-repeating-prompts.md)
+- [`k` 1 with `top_p` all but stopped every firm](bug-stop-3-whole-rows.md)
+- [Each coordinator ran a big session "alone" at the same server](bug-stop-4-big-sessions-not-alone.md)
+- [A crashed coordinator's caches were not counted](bug-stop-4-orphaned-caches.md)
+- [A change of roster doubled a server's budget](bug-stop-4-roster-change.md)
+- [Sessions stood still when a busy firm lost a server](bug-stop-5-copies.md)
+- [Two abandoned previews held everybody's masking](bug-stop-6-abandoned-previews.md)
+- [References exhausted a gateway's memory](bug-stop-6-item-references.md)
+- [Abandoned redlines stopped everybody's masking and exports](bug-stop-6-long-redline.md)
+- [One slow Word file held up everybody's uploads](bug-stop-6-slow-upload.md)
+- [Behind the shipped nginx file, faults of one gateway reached everybody](bug-stop-7-nginx.md)
+- [Network cuts used up your own PostgreSQL's connections](bug-stop-8-dead-connections.md)
+- [After a new authority no worker started](bug-stop-9-new-authority.md)
+- [An expired coordinator ignored its renewal](bug-stop-9-renewal-after-expiry.md)
+- [A bad entry in `models` killed a serving worker](bug-stop-10-bad-entry-in-models.md)
+- [A folder that does not load stopped a worker from restarting](bug-stop-10-restart.md)
+- [A cut-off gateway kept its completions waiting](bug-stop-11-cut-off-gateway.md)
+- [Servers that hung held sessions, or went unnoticed](bug-stop-12-hung-servers.md)
+- [A draining gateway cancelled its requests when the coordinator crashed](bug-stop-13-drain.md)
+- [Under `lockstep`, losing an idle server hung every later session](bug-stop-14-lockstep.md)
+- [A gateway exited at its limit of open files](bug-stop-15-file-limit.md)
+- [`up` never finished starting once its admin key was revoked](bug-stop-16-up-revoked-key.md)
+- [`evaluate --model` kept every passage](bug-stop-17-evaluate-memory.md)
+- [Threads that shared a client never tried the healthy gateway](bug-stop-18-shared-client.md)
+- [A steady reader was cut off](bug-stop-18-steady-reader.md)
+- [Two tabs of alternatives hung the site](bug-stop-19-browser-connections.md)
+- [A refused choice jammed the form](bug-stop-19-jammed-form.md)
+- [Two requests overfilled a matter, and a long link could not be released](bug-stop-19-overfilled-matter.md)
+- [A full database kept out healthy coordinators](bug-stop-20-connections.md)
+- [An overloaded machine collapsed the cluster](bug-stop-20-overload.md)
+- [A chat template had no limit on its work](bug-stop-20-template-time.md)
+- [After the clock stepped back, Firefox refused every sign-in](bug-stop-firefox-clock-step.md)
+- [Firefox held no reload in an outage (open)](bug-stop-firefox-reload-in-an-outage.md)
+- [Her own login is refused if it seems older than her press (open)](bug-stop-login-dated-before-the-press.md)
+- [A backup hung under `flock` of its folder](bug-stop-new-backup-under-flock.md)
+- [After a new authority, the first revocation stopped every backup](bug-stop-new-backups-after-a-new-authority.md)
+- [One bad page on the primary made every copy fail](bug-stop-new-bad-page-stops-copies.md)
+- [A request with `n` 128 exhausted a gateway's memory, or held its loop](bug-stop-new-choices-drawn-up.md)
+- [One user's cold `uniform` sessions jammed every coordinator](bug-stop-new-cold-uniform.md)
+- [A refused command migrated the store under the last release's nodes](bug-stop-new-command-migrates.md)
+- [Commits slowed, and then stopped, on a distant store](bug-stop-new-commits-on-a-distant-store.md)
+- [A sound standby was restarted for holding up its own replay](bug-stop-new-conflicts-taken-for-crashes.md)
+- [One cut-off coordinator had every new session refused](bug-stop-new-cut-off-coordinator-refuses-everybody.md)
+- [One faulty server got all its twins unseated](bug-stop-new-dispute-unseats-all.md)
+- [A server did not finish draining beside a slower twin](bug-stop-new-endless-drain.md)
+- [A coordinator with a wrong clock used up a firm's kit](bug-stop-new-enrolment-by-wrong-clock.md)
+- [An evaluation failed at one bad server although its twin was sound](bug-stop-new-evaluation-at-a-bad-server.md)
+- [A session that one server omitted stayed at a hung twin](bug-stop-new-evicted-to-a-hung-server.md)
+- [Damage that stopped replay waited for replay to end](bug-stop-new-finding-waits-for-ever.md)
+- [A standby with a bad page kept a half-working primary in office](bug-stop-new-flawed-standby.md)
+- [A folder added to `models` took a serving firm out](bug-stop-new-folder-takes-a-firm-out.md)
+- [A signal to a back end's forked helper stopped the worker](bug-stop-new-forked-helper.md)
+- [Gateways that asked for room kept a coordinator out of a crowded PostgreSQL](bug-stop-new-gateways-ask-for-room.md)
+- [One request during the name model's copy broke masking until a restart](bug-stop-new-half-copied-name-model.md)
+- [An old roster with a hung firm took its room back again and again](bug-stop-new-hung-lone-server.md)
+- [The manual installed an upgrade over the serving release](bug-stop-new-install-over-the-running.md)
+- [A second `join` dropped the coordinators that the firm had added](bug-stop-new-join-drops-coordinators.md)
+- [A copy or a rewind went unchecked if its source sealed again meanwhile](bug-stop-new-later-seal-unchecked.md)
+- [A leaving server takes itself for alone while its twin is in a long pass](bug-stop-new-leaver-thinks-it-is-alone.md)
+- [A revocation list from a wrong clock would have shut every client out of the store](bug-stop-new-list-by-a-wrong-clock.md)
+- [Replay cancelled a standby's reading of the log, and each try began again](bug-stop-new-log-reading-restarts.md)
+- [A copy with a bad page in the `postgres` database was condemned again and again](bug-stop-new-login-database-copied-unverified.md)
+- [A chat template with 100 terms in a sum raised a SyntaxError](bug-stop-new-long-sum-in-a-template.md)
+- [A worker that got SIGTERM under load sometimes never exited](bug-stop-new-lost-cancellation.md)
+- [Matching a file with many published precedents could fail or stall](bug-stop-new-many-published-precedents.md)
+- [One long masked span swelled a text, and its export the gateway](bug-stop-new-masked-span-swells.md)
+- [A killed move that root ran kept the service from its store](bug-stop-new-move-by-root.md)
+- [One user's negative penalties cut another lawyer to a tenth](bug-stop-new-negative-penalties.md)
+- [A freeze during the page check later kept every node from rejoining](bug-stop-new-page-check-rests.md)
+- [A second restore stopped the records of removals](bug-stop-new-records-after-a-second-restore.md)
+- [Sessions stayed at a hung server although a sound twin disclosed enough](bug-stop-new-referred-to-a-hung-server.md)
+- [Behind a TCP relay, network cuts still used up your own PostgreSQL's connections](bug-stop-new-relay-holds-connections.md)
+- [One coordinator's wrong date locked every firm out](bug-stop-new-renewal-by-wrong-clock.md)
+- [A restore or move over a thin link never finished](bug-stop-new-restore-on-a-thin-link.md)
+- [Each stream of a response kept its whole session](bug-stop-new-resumed-responses-keep-terms.md)
+- [A rewind spread a wrong bit of `pg_xact`](bug-stop-new-rewind-spreads-outcome.md)
+- [The search for a primary could end silently](bug-stop-new-search-for-the-primary-ends.md)
+- [A damaged sequence or index passed the page check](bug-stop-new-sequences-unchecked.md)
+- [A returning gateway was shut out of an idle database](bug-stop-new-shut-out-gateway.md)
+- [A slow recovery stopped the store while a node was away](bug-stop-new-slow-recovery-examined.md)
+- [A sound store node was judged damaged after a clean stop](bug-stop-new-sound-outcomes-condemned.md)
+- [Sessions that were still running when a test ended, and a late commit](bug-stop-new-still-running.md)
+- [A store node could outlive SIGTERM](bug-stop-new-store-node-outlives-sigterm.md)
+- [Each stream kept its own copy of its matter's terms](bug-stop-new-streams-keep-terms.md)
+- [A worker whose model hung did not exit on SIGTERM](bug-stop-new-stuck-thread.md)
+- [A power cut amid many subtransactions left the store down](bug-stop-new-subtransactions.md)
+- [Thousands of sessions with `k` 1 could outgrow a mirror](bug-stop-new-too-many-nodes.md)
+- [A half-copied `crl.pem` cut a gateway off at the next failover](bug-stop-new-torn-identity-file.md)
+- [A standby could not follow a primary that had restarted with a torn record](bug-stop-new-torn-record-after-a-restart.md)
+- [A request could wait twice as long for a stalled store](bug-stop-new-twice-the-patience.md)
+- [Slow sign-ins in two tabs ended each other's longer wait](bug-stop-new-two-slow-tabs.md)
+- [A seal that the disk could not read kept a node out for good](bug-stop-new-unreadable-seal.md)
+- [An upgrade step revoked a serving firm](bug-stop-new-upgrade-revokes-a-firm.md)
+- [A standby that crashed just after a vacuum was taken for damaged](bug-stop-new-vacuum-condemned.md)
+- [A provider's button that reloads its page cannot return her (open)](bug-stop-providers-button-reloads.md)
+- [A slow sign-in was refused for ever](bug-stop-slow-sign-in-never-ends.md)
+
+## Others
+
+- [A refused request left sessions](bug-other-1-refused-request.md)
+- [A drain did not wait for a request that was still starting](bug-other-2-drain-counts-requests.md)
+- [A retry that spelt out a default got 422](bug-other-3-defaults.md)
+- [The page lost her typing or her file](bug-other-4-lost-typing.md)
+- [The page called a success a failure](bug-other-5-unknown-outcomes.md)
+- [`/ready` gave 200 while no session could start](bug-other-6-ready.md)
+- [The status did not name a frozen coordinator](bug-other-7-frozen-coordinator.md)
+- [The status missed a gateway's expiring certificate](bug-other-7-gateway-certificates.md)
+- [Two revocations at once removed the last admin key](bug-other-8-last-admin-key.md)
+- [Ctrl-C in `generate` left the session writing](bug-other-9-ctrl-c.md)
+- [A listed site could not list or delete sessions](bug-other-10-cors.md)
+- [`join` printed FAIL and exited with 0](bug-other-11-join-exit-code.md)
+- [`--revise --docx` saved no tracked changes](bug-other-11-tracked-changes.md)
+- [A long table was refused as too long](bug-other-12-long-table.md)
+- [A Word file within both limits was refused as too long](bug-other-12-many-runs.md)
+- [A full disk tore the disclosure record](bug-other-13-torn-record.md)
+- [The page's smaller faults](bug-other-14-small-page-faults.md)
+- [The documents disagreed with each other](bug-other-15-documents.md)
+- [Fault tests that had been loosened](bug-other-16-loosened-tests.md)
+- [`enbanc up` could hang for good on SIGTERM](bug-other-16-up-ignores-sigterm.md)
+- [Ctrl-C said "no session was started" of one that was being written](bug-other-new-abandoned-retry.md)
+- [The page said "Nothing more was sent" of a draft that it had just started](bug-other-new-alternative-called-unsent.md)
+- [The client forgot that a start might have gone through](bug-other-new-client-forgets-unknown-outcome.md)
+- [`enbanc compile` could leave a kernel to be compiled again](bug-other-new-compilers-race.md)
+- [A second `join` can list a coordinator twice](bug-other-new-coordinator-listed-twice.md)
+- [Discard did not break off a start](bug-other-new-discard-during-a-start.md)
+- [SIGTERM to a firm's more generous server bounced sessions between it and its twin (open)](bug-other-new-drain-bounces-sessions.md)
+- [A request got 500 in a failover of the store](bug-other-new-dropped-inside-the-driver.md)
+- [An idempotency key outside Latin-1 raised `UnicodeEncodeError` in the client](bug-other-new-idempotency-key.md)
+- [A relative `identity=` followed the working folder, and a former authority's list filled the log](bug-other-new-identity-folders.md)
+- [Two leads at the coordinator that were no bugs, and a lax test](bug-other-new-leads-at-the-coordinator.md)
+- [Her list missed a start that landed late](bug-other-new-list-misses-a-late-start.md)
+- [A long search in Chinese got an error that was not JSON](bug-other-new-long-search.md)
+- [A moved store on a read-only disk was called damaged](bug-other-new-moved-file-read-only.md)
+- [No alert fires for a full store while no session is open](bug-other-new-no-alert-for-idle-full-store.md)
+- [A test once found the store's primary starting up](bug-other-new-primary-starting-up.md)
+- [A refusal between two presses let the second make another draft](bug-other-new-refusal-doubles-a-draft.md)
+- [Undoing a refused release undid her repeat of it, or missed it](bug-other-new-release-rows.md)
+- [A reload in an outage signed the tab out](bug-other-new-reload-in-an-outage.md)
+- [A removed, silent firm muted two alerts](bug-other-new-removed-firm-mutes-alerts.md)
+- [A renewed gateway lost sight of the store's nodes](bug-other-new-renewed-gateway-status.md)
+- [A replay by ids can meet a stop string that the session did not](bug-other-new-replay-meets-a-stop-at-the-seam.md)
+- [Two tests of the replicated store failed on an overloaded machine](bug-other-new-replica-tests-under-overload.md)
+- [A restore undid `status --forget` and `--trust`](bug-other-new-restore-undoes-forget.md)
+- [A body that asked for masking was given an unmasked session](bug-other-new-retry-drops-mask-false.md)
+- [A retry that spelt out its date, or a continuation's `mask`, got 422](bug-other-new-retry-spells-out-more.md)
+- [The same mask in every turn used up the limit on inherited terms](bug-other-new-same-mask-each-turn.md)
+- [A second reload before the scripts have run signs her out (open)](bug-other-new-second-reload.md)
+- [Two gateways could seal a short block of the search index](bug-other-new-short-search-block.md)
+- [SmolLM2's tokens differed from `apply_chat_template`](bug-other-new-smollm-digits.md)
+- [SQLite's child logged a traceback when its node was killed](bug-other-new-sqlite-child-traceback.md)
+- [The form said that she "did not send" text that had started](bug-other-new-started-text-called-unsent.md)
+- [A test of the page raced the page's own reload](bug-other-new-test-races-a-sign-out.md)
+- [More browser tests raced the page](bug-other-new-tests-race-the-page.md)
+- [A release is undone after more than 32 Hides of one term](bug-other-new-thirty-two-stamps.md)
+- [`enbanc status --trust` printed the state from before the trust](bug-other-new-trust-prints-old-state.md)
+- [An unknown `before` gave an empty last page](bug-other-new-unknown-before.md)
+- [A Hide spilled into another matter](bug-other-new-unused-hides-spill.md)
+- [A disclosure record that the worker may only write stayed empty](bug-other-new-write-only-record.md)
