@@ -41,8 +41,7 @@ Schema 7 took 0.8 to 1.8 s on SQLite and 2.7 to 4.8 s on the replicated store, f
 ## Left
 
 - Pages of text that a deletion missed stay on the successor's disk. No read or backup reaches them.
-- A search, or the list of matters, can miss a session between such a failover and the check of the indexes.
-- While a user's row is lost, a backup fails on a foreign key. Repair first.
+- A search could miss a session just after such a failover, and a lost user stopped backups. [Both were mended later](inventory.md#a-proof-must-look-at-the-answer).
 
 ## All three nodes condemned
 

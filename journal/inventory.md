@@ -46,6 +46,32 @@ The 32-core machine was overloaded, and runs of the same code differed by up to 
 
 The search and the list of matters rest on all her sessions, so they look each up. The space that entries take was not measured.
 
+## A proof must look at the answer
+
+A primary drops the index entries that lead to a blank page, and its successor has the page but not those entries. A proof that looks each row up by key then passes, while the read, through another index, lacks the row.
+Only the history had been mended for that. `test_indexes_that_lack_a_session_shorten_no_list` showed it for a search (in two indexes), for the list of matters, and for a retry, which did not find its session by its idempotency key.
+
+| Option | Verdict |
+| --- | --- |
+| A new primary serves only once it has checked its indexes | Not built. Every failover would wait for a reading of the whole store, and an own PostgreSQL would gain nothing |
+| Refuse lists while damage is recorded | Not built. The successor may not know of any |
+| Read through the inventory's index alone | Not built. A lost entry would then shorten the list |
+| **Subtract the answer from the entries in its range** (`unseen`) | Chosen. What is left must be excused by its own row, or is an error. Keys, files and batches use it too |
+
+It uses `EXCEPT`, since PostgreSQL hashes a `NOT IN` only while it expects the rows to fit in memory.
+
+One user with 10,000 sessions, a tenth of them in matters. Each figure is the median of three alternating runs' medians of nine calls, against 7d8a98d. The machine was busy, and runs of the same code differed by up to four times.
+
+| Operation, ms | PostgreSQL before | After | SQLite before | After |
+| --- | --- | --- | --- | --- |
+| List 16 sessions | 11 | 15 | 1.3 | 1.6 |
+| Search for a word in none | 147 | 117 | 98 | 73 |
+| Go through all matches of a word in all | 713 | 646 | 289 | 270 |
+| List her matters | 50 | 46 | 26 | 56 |
+
+Two more cases went with it. A session that its deletion had missed was listed again by the successor, so a row with a tombstone now reads as damaged.
+And a lost user failed a backup on her keys' foreign key. Leaving the keys out would have lost their revocations, so the entry now holds all of a user, and neither a backup nor a repair needs her row.
+
 ## Limits
 
 A row that is lost together with its entry, before a check has seen either loss, is not noticed. Nor is a transaction that vanishes whole: that is a valid earlier state, which only the log or another node can contradict.

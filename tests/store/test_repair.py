@@ -163,6 +163,19 @@ async def test_a_backup_and_a_restore_remember_what_is_lost(
         assert await tokens(restored, session) == TEXT
 
 
+async def test_a_lost_user_stops_no_backup_and_needs_none(store: Store, address: str, tmp_path: Path) -> None:
+    user, new = await store.accounts.add_user("Ann", "firm-00", admin=True), str(tmp_path / "new.db")
+    key = await store.accounts.add_key(user.id)
+    await lose(store, address, "users")
+    await backups.back_up(address, tmp_path / "backup")
+    await backups.back_up(address, tmp_path / "record", removals_only=True)
+    await backups.restore(tmp_path / "backup", new, removals=str(tmp_path / "record"))
+    async with await open_store(new) as restored:
+        assert await restored.accounts.authenticate(key) == user
+    assert await repair.merge(address, None) == (1, [])
+    assert await store.accounts.authenticate(key) == user
+
+
 @pytest.mark.parametrize("later", ["the store", "a record", "a backup"])
 async def test_rows_that_a_later_state_has_lost_neither_undo_a_removal_nor_feign_one(
     store: Store, address: str, tmp_path: Path, later: str

@@ -16,6 +16,7 @@ from enbanc.store.tables.sessions import Conditions
 from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.samples import ROSTER, append, create, request, roster
 from tests.store.server import Server
+from tests.store.test_search import candidates
 
 pytestmark = pytest.mark.heavy
 
@@ -119,23 +120,51 @@ async def test_each_coordinator_is_soon_listed_under_its_own_address(server: Ser
         }
 
 
-@pytest.mark.parametrize("matter", [None, "Lease"])
-async def test_indexes_that_lack_a_session_do_not_shorten_her_list(
-    server: Server, matter: str | None
-) -> None:
+async def under_keys(store: Store) -> list[object]:
+    return [found for key in "012" if (found := await store.sessions.by_idempotency_key("ann", key))]
+
+
+LISTS: dict[str, Callable[[Store], Awaitable[list]]] = {
+    "history": lambda store: store.sessions.history("ann"),
+    "a page": lambda store: store.sessions.history("ann", limit=2),
+    "a matter": lambda store: store.sessions.history("ann", matter="1"),
+    "matters": lambda store: store.sessions.matters("ann"),
+    "search": lambda store: candidates(store, "lease"),
+    "retries": under_keys,
+}
+
+
+@pytest.mark.parametrize(
+    ("table", "read"), [*(("sessions", read) for read in LISTS), ("search_words", "search")]
+)
+async def test_indexes_that_lack_a_session_shorten_no_list(server: Server, table: str, read: str) -> None:
     """A primary drops the entries that lead to a blank page, and its successor has the page but not them."""
     server.sql("DROP SCHEMA IF EXISTS enbanc CASCADE")
-    ready = (
-        "UPDATE pg_index SET indisready = {} WHERE indrelid = 'enbanc.sessions'::regclass AND indnatts > 1"
-    )
+    ready = f"""UPDATE pg_index SET indisready = {{}} WHERE indrelid = 'enbanc.{table}'::regclass AND
+                indexrelid::regclass::text NOT IN ('enbanc.sessions_id_key', 'enbanc.search_words_pkey')"""
     async with await open_store(address := server.address()) as store:
         await store.rosters.add(ROSTER)
-        await create(store, matter="Lease")
-        server.sql(ready.format(False))
-        await create(store, matter="Lease")
-        server.sql(ready.format(True))
+        for name in "012":
+            server.sql(ready.format(name != "1"))
+            await store.sessions.create(request(matter=name), idempotency_key=name)
         with pytest.raises(Damaged) as refusal:
-            await store.sessions.history("ann", matter=matter)
+            await LISTS[read](store)
         await checking.record(store.database, [str(refusal.value)])
         assert not (await repair.merge(address, None)).missing
-        assert len(await store.sessions.history("ann", matter=matter)) == 2
+        assert len(await LISTS[read](store)) == {"a matter": 1, "a page": 2}.get(read, 3)
+
+
+async def test_a_session_that_its_deletion_missed_is_not_listed(server: Server) -> None:
+    """The primary finds no row on a blank page, and its successor has that page whole."""
+    server.sql("DROP SCHEMA IF EXISTS enbanc CASCADE")
+    async with await open_store(address := server.address()) as store:
+        await store.rosters.add(ROSTER)
+        session = await create(store)
+        await store.sessions.cancel(session.id)
+        server.sql("CREATE RULE missed AS ON DELETE TO enbanc.sessions DO INSTEAD NOTHING")
+        assert await store.sessions.delete(session.id)
+        server.sql("DROP RULE missed ON enbanc.sessions")
+        with pytest.raises(Damaged):
+            await store.sessions.history("ann")
+        assert not (await repair.merge(address, None)).missing
+        assert await store.sessions.history("ann") == []

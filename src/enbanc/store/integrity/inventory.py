@@ -14,6 +14,7 @@ from enbanc.store.errors import Damaged
 from enbanc.store.migrations.inventory import LISTED
 
 _AT_ONCE = 2000
+_ALL_FOUND = "SELECT * FROM found"
 _Key = TypeVar("_Key")
 _Found = TypeVar("_Found")
 _NOUNS = {
@@ -54,13 +55,13 @@ class Loss(NamedTuple):
         return Damaged(f"the store has lost {self}")
 
 
-def absent(table: str) -> str:
-    """SQL for whether the row of the entry `i` is gone. In this form it is always a look-up by key."""
+def absent(table: str, such: str = "TRUE") -> str:
+    """SQL for whether the entry `i` has no `such` row `r`. In this form it is always a look-up by key."""
     if table == "search_words":
         match = same("r.session", "i.number")
     else:
         match = same("r.id" if table == "live" else f"r.{LISTED[table].key}", "i.id")
-    return f"(SELECT 1 FROM {table} AS r WHERE {match} LIMIT 1) IS NULL"
+    return f"(SELECT 1 FROM {table} AS r WHERE {match} AND ({such}) IS TRUE LIMIT 1) IS NULL"
 
 
 def of_kind(kind: str) -> str:
@@ -71,17 +72,31 @@ def of_kind(kind: str) -> str:
     return f"i.kind || '' = '{kind}' AND (i.kind = '{kind}') IS TRUE"
 
 
-def lost(table: str, where: str = "TRUE", *, gone: str = "") -> str:
+def lost(table: str, where: str = "TRUE") -> str:
     """SQL that names one lost row among the entries `i` that meet the condition, or else is NULL.
 
-    `gone` replaces the look-up by key, for a read through another index, which may lack a row that is there.
+    It is for a read through the table's key. Any other index may lack a row that is there: see `unseen`.
     """
-    return _named(table, f"{of_kind(table if table in LISTED else 'sessions')} AND {where}", gone)
+    return _named(table, f"{_entries_of(table)} AND {where}", absent(table))
+
+
+def unseen(table: str, where: str, *, by: str = "id", unless: str = "FALSE") -> str:
+    """As `lost`, but it holds the entries against the answer itself, and so trusts none of its indexes.
+
+    Each must be in the column `by` of `found`, `unless` its row `r` shows that it does not belong there.
+    """
+    entries = f"SELECT i.{by} FROM inventory AS i WHERE {_entries_of(table)} AND {where}"
+    left = f"({entries} EXCEPT SELECT {by} FROM found) AS i WHERE {absent(table, unless)}"
+    name = f"""SELECT i.id FROM inventory AS i
+               WHERE {_entries_of(table)} AND {where} AND {same(f"i.{by}", f"missed.{by}")} LIMIT 1"""
+    return f"(SELECT '{table} ' || ({name}) FROM (SELECT i.{by} FROM {left} LIMIT 1) AS missed)"
 
 
 def lost_row(table: str, value: str = "$1", *, by: str = "id", where: str = "TRUE") -> str:
-    """As `lost`, for the one entry that has this value."""
-    return _named(table, f"{same(f'i.{by}', value)} AND (i.kind = '{table}') IS TRUE AND {where}")
+    """As `lost`, for the one entry that has this value. The row is sought as the read sought it."""
+    sought = f"(SELECT 1 FROM {table} AS r WHERE {same(f'r.{by}', value)} LIMIT 1) IS NULL"
+    entry = f"{same(f'i.{by}', value)} AND (i.kind = '{table}') IS TRUE AND {where}"
+    return _named(table, entry, absent(table) if by == "id" else sought)
 
 
 def in_batch(proof: str) -> str:
@@ -89,8 +104,11 @@ def in_batch(proof: str) -> str:
     return f"(SELECT max({proof}) FROM {{batch}})"
 
 
-def _named(table: str, where: str, gone: str = "") -> str:
-    gone = gone or absent(table)
+def _entries_of(table: str) -> str:
+    return of_kind(table if table in LISTED else "sessions")
+
+
+def _named(table: str, where: str, gone: str) -> str:
     return f"(SELECT '{table} ' || i.id FROM inventory AS i WHERE {where} AND {gone} LIMIT 1)"
 
 
@@ -101,18 +119,21 @@ async def read_whole(
     *arguments: Value,
     batch: Batch | None = None,
     order: str = "",
+    summary: str = _ALL_FOUND,
 ) -> list[Row]:
     """The rows of `sql`, whose first column is never NULL. Raises `Damaged` if a proof names a loss.
 
-    A proof, from `lost` or `lost_row`, can see those rows as the table `found`. `order` is by position.
+    The proofs see those rows as the table `found`, as does a `summary` that is returned in their place.
+    `order` is by position.
     """
-    rows = await database.read(proving(sql, proofs, order), *arguments, batch=batch)
+    rows = await database.read(proving(sql, proofs, order, summary), *arguments, batch=batch)
     return proven(rows)
 
 
-def proving(sql: str, proofs: Sequence[str], order: str = "") -> str:
-    return f"""WITH found AS ({sql}) SELECT found.*, coalesce({", ".join(proofs)}, NULL)
-               FROM (SELECT 1) AS one LEFT JOIN found ON TRUE {order and "ORDER BY"} {order}"""
+def proving(sql: str, proofs: Sequence[str], order: str = "", summary: str = _ALL_FOUND) -> str:
+    return f"""WITH found AS ({sql}) SELECT answer.*, coalesce({", ".join(proofs)}, NULL)
+               FROM (SELECT 1) AS one LEFT JOIN ({summary}) AS answer ON TRUE
+               {order and "ORDER BY"} {order}"""
 
 
 def proven(rows: Sequence[Row]) -> list[Row]:

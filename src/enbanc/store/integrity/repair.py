@@ -81,8 +81,9 @@ async def lost_in(scratch: Database, wanted: set[Loss], store: Reader) -> set[Lo
 async def merge(address: str | Path, copy: str | Path | None) -> Merged:
     """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
     async with await open_store(address, few=True, upgrading=False) as store:
-        if await checking.recorded(store.database):  # No check uses the indexes that her list does.
-            await store.database.reindex("sessions")
+        if await checking.recorded(store.database):  # No check uses the indexes that her lists do.
+            for table in "sessions", "search_words", "keys", "files", "batches":
+                await store.database.reindex(table)
         if copy is None:
             return await merge_from(store.database, None)
         async with backups.checked(copy) as source:
@@ -205,7 +206,7 @@ async def _list_again(database: Database, table: str, name: str) -> None:
 
 
 async def _insert(database: Database, copy: Reader | None, kind: str, name: str) -> None:
-    """Documents and tombstones are whole in the inventory, and need no copy."""
+    """Users, documents and tombstones are whole in the inventory, and need no copy."""
     table, (key, kept, _) = _TABLES[kind], LISTED[kind]
     copied = [column for column in table.columns if column not in (key, *kept)]
     values = {

@@ -17,7 +17,7 @@ class Listing(NamedTuple):
 
 
 LISTED = {
-    "users": Listing("id", ("name", "firm", "email")),
+    "users": Listing("id", ("name", "firm", "admin", "email", "issuer")),
     "keys": Listing("id", ("user_id", "origin", "expires_at", "revoked_at")),
     "tokenizers": Listing("fingerprint"),
     "rosters": Listing("id", ("adopted", "retired_at")),
@@ -86,7 +86,8 @@ STEPS: Migration = (
     """CREATE TABLE inventory (
         id TEXT NOT NULL, kind TEXT NOT NULL, user_id TEXT, number BIGINT, once {blob},
         count INTEGER, dropped FLOAT, finish_reason TEXT, failure TEXT, deleted_at FLOAT,
-        name TEXT, firm TEXT, email TEXT, origin TEXT, expires_at FLOAT, revoked_at FLOAT,
+        name TEXT, firm TEXT, admin BOOLEAN, email TEXT, issuer TEXT,
+        origin TEXT, expires_at FLOAT, revoked_at FLOAT,
         adopted INTEGER, retired_at FLOAT, created_at FLOAT, content {blob}, version BIGINT,
         progress {blob}, stop_reason TEXT, stopped_at FLOAT, PRIMARY KEY (id, kind))""",
     *(step for table, listing in LISTED.items() for step in _listing(table, listing)),

@@ -20,6 +20,7 @@ from enbanc.store.integrity.inventory import (
     require,
     same,
     unlisting,
+    unseen,
 )
 from enbanc.store.lookups import Lookups
 
@@ -33,7 +34,7 @@ ALWAYS_MASKED = "always masked/"
 _LOCK = "keys"
 """Held to make or revoke a key. So a revocation either stops the key that is being made, or sees it."""
 _VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
-_USER = "users.id, name, firm, admin, email, issuer"
+_USER = "users.id AS holder, name, firm, admin, email, issuer"
 _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
 _NOT_LISTED_AS_REVOKED = f"""(SELECT i.revoked_at FROM inventory AS i
     WHERE {same("i.id", "keys.id")} AND (i.kind = 'keys') IS TRUE ORDER BY 1 NULLS LAST LIMIT 1) IS NULL"""
@@ -242,11 +243,12 @@ class Accounts:
     async def keys(self, user: str | None = None) -> list[Key]:
         """Every key ever issued, or one user's, valid or not. Only expired sign-ins are ever dropped."""
         hers, she = (same("user_id", "$1"), "i.id = $1") if user else ("TRUE", "TRUE")
+        held = f"(SELECT 1 FROM users WHERE {same('users.id', 'i.user_id')} LIMIT 1) IS NOT NULL"
         rows = await read_whole(
             self._database,
-            f"""SELECT keys.id, created_at, revoked_at, origin, label, expires_at, {_USER} FROM {_KEYS}
-                WHERE {hers}""",
-            [lost("keys", hers), lost("users", she)],
+            f"""SELECT keys.id, created_at, revoked_at, origin, label, expires_at,
+                       {_USER} FROM {_KEYS} WHERE {hers}""",
+            [lost("users", she), unseen("keys", f"{hers} AND {held}")],
             *([user] if user else []),
             order="9, 8, 2",
         )

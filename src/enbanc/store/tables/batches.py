@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from enbanc.store.database import Batch, Database, Row, Statement, same
-from enbanc.store.integrity.inventory import lost, lost_row, read_whole
+from enbanc.store.integrity.inventory import lost_row, read_whole, unseen
 from enbanc.store.tables import batch_ids, files
 from enbanc.store.tables.uptime import MINUTES
 
@@ -133,7 +133,9 @@ class Batches:
         sql = f"""SELECT {_COLUMNS} FROM batches WHERE {same("user_id", "$1")} AND (created_at, id) < ($2, $3)
                   ORDER BY created_at DESC, id DESC LIMIT $4"""
         last = (after.created_at, after.id) if after else (float("inf"), "")
-        proofs = [lost("batches", "i.user_id = $1")]
+        elsewhere = """(r.created_at, r.id) >= ($2, $3) OR (SELECT count(*) FROM found) = $4
+                       AND (r.created_at, r.id) < (SELECT created_at, id FROM found ORDER BY 1, 2 LIMIT 1)"""
+        proofs = [unseen("batches", same("i.user_id", "$1"), unless=elsewhere)]
         rows = await read_whole(self._database, sql, proofs, user, *last, limit, order="3 DESC, 1 DESC")
         return list(map(_batch, rows))
 

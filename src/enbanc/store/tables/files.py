@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, same
-from enbanc.store.integrity.inventory import Loss, lost, lost_row, read_whole
+from enbanc.store.integrity.inventory import Loss, lost_row, read_whole, unseen
 from enbanc.store.tables import batch_ids
 from enbanc.store.tables.uptime import MINUTES
 
@@ -79,7 +79,7 @@ class Files:
     async def of_user(self, user: str) -> list[FileRecord]:
         """The newest first."""
         sql = f"SELECT {_COLUMNS} FROM files WHERE {same('user_id', '$1')}"
-        proof = lost("files", "i.user_id = $1", gone="i.id NOT IN (SELECT id FROM found)")
+        proof = unseen("files", same("i.user_id", "$1"))
         return list(map(_file, await read_whole(self._database, sql, [proof], user, order="3 DESC, 1")))
 
     async def pieces(self, file: str) -> AsyncIterator[list[Piece]]:

@@ -12,8 +12,8 @@ import zlib
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from enbanc.store.database import Batch, Database, Row, Value
-from enbanc.store.integrity.inventory import lost, read_whole, same
+from enbanc.store.database import Batch, Database, Row, Value, rechecked
+from enbanc.store.integrity.inventory import lost_row, of_kind, read_whole, same, unseen
 from enbanc.store.tables import chunks
 from enbanc.store.tables.sessions import is_prefill, number_of
 
@@ -29,6 +29,11 @@ _NEWEST = 1 << 62
 _IN_BATCH = "session {is_batch_id} AND (session = batch.id) IS TRUE"
 _BLOCK_UNINDEXED = "block + 0"
 """For a condition that must not tempt the planner away from the primary key."""
+_RULED_OUT = "(SELECT block FROM {batch})"
+_UNREACHED = f"""(SELECT max((SELECT 'sessions ' || i.id FROM inventory AS i WHERE {of_kind("sessions")}
+                              AND i.user_id = $1 AND {same("i.number", "found.number")} LIMIT 1))
+                  FROM found WHERE found.id IS NULL)"""
+"""The proof that each row which may match led to its session. The `id` of any other is empty."""
 
 
 class Unread(NamedTuple):
@@ -61,22 +66,23 @@ class Scan:
             await self._read_filters(self._last_filter)
             return []
         if self._before is not None:
-            [(self._below,)] = await self._database.read(
-                f"SELECT coalesce({number_of('$1')}, 0)", self._before
-            )
+            place = f"SELECT coalesce({number_of('$1')}, 0)"
+            proofs = [lost_row(table) for table in ("sessions", "tombstones")]
+            [(self._below,)] = await read_whole(self._database, place, proofs, self._before)
             self._before = None
         arguments: list[Value] = [self._user, self._below, self._matter, *self._words]
-        reached = f"(SELECT CASE WHEN count(*) < {_ROWS_AT_ONCE} THEN 0 ELSE min(session) END FROM found)"
-        passed = f"i.user_id = $1 AND i.number < $2 AND i.number >= {reached}"
+        reached = f"(SELECT CASE WHEN count(*) < {_ROWS_AT_ONCE} THEN 0 ELSE min(number) END FROM found)"
+        passed = rechecked(f"i.user_id = $1 AND i.number < $2 AND i.number >= {reached}")
         rows = await read_whole(
             self._database,
-            f"""SELECT session, CASE WHEN words IS NULL OR {_holds(len(self._words))} THEN (
-                    SELECT id FROM sessions WHERE {same("number", "session")} AND user_id = $1
-                    AND matter = coalesce($3, matter) AND NOT {is_prefill("id")}) END
+            f"""SELECT session AS number, CASE WHEN words IS NULL OR {_holds(len(self._words))} THEN (
+                    SELECT CASE WHEN matter = coalesce($3, matter) AND NOT {is_prefill("id")}
+                                THEN id ELSE '' END
+                    FROM sessions WHERE {same("number", "session")} AND user_id = $1) ELSE '' END AS id
                 FROM search_words
-                WHERE user_id = $1 AND session < $2 AND block NOT IN (SELECT block FROM {{batch}})
+                WHERE {rechecked("user_id = $1 AND session < $2")} AND block NOT IN {_RULED_OUT}
                 ORDER BY session DESC LIMIT {_ROWS_AT_ONCE}""",
-            [lost("search_words", passed), lost("sessions", passed)],
+            [unseen("search_words", passed, by="number", unless=f"r.block IN {_RULED_OUT}"), _UNREACHED],
             *arguments,
             batch=Batch("block BIGINT", self._ruled_out),
             order="1 DESC",

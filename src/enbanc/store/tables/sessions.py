@@ -14,7 +14,7 @@ import msgspec
 from enbanc.domain.session import PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
-from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same
+from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same, unseen
 from enbanc.store.lookups import Lookups
 from enbanc.store.tables import chunks, recipes, segments
 from enbanc.store.tables import scopes as terms
@@ -23,10 +23,13 @@ from enbanc.store.tables.rosters import CURRENT
 from enbanc.store.tables.timings import Preparation
 from enbanc.store.tables.uptime import MINUTES
 
-_COLUMNS = """CASE WHEN s.checksum = {checksum}(s.request) THEN s.request ELSE {no_bytes} END,
+_COLUMNS = f"""CASE WHEN s.checksum = {{checksum}}(s.request)
+                   AND (SELECT 1 FROM tombstones AS t WHERE {same("t.id", "s.id")} LIMIT 1) IS NULL
+                   THEN s.request ELSE {{no_bytes}} END,
               s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
               live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
-              s.packs, s.number, live.id"""
+              s.packs, s.number, live.id AS live_id"""
+"""A row that has a tombstone is one that its deletion missed. It reads as damaged."""
 _SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
 _CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
 _NONE_LOST = [in_batch(lost_row("sessions", "batch.id"))]
@@ -235,26 +238,30 @@ class Sessions:
         below = "" if before is None else f"AND {{0}}.number < {number_of('$3')}"
         below += f" AND NOT {is_prefill('{0}.id')}"
         where = f"{same('s.user_id', '$2')} {below.format('s')}"
-        gone = "i.number NOT IN (SELECT number FROM found)"
+        elsewhere = "FALSE"
         if matter is not None:
             arguments.append(matter)
-            gone += f""" AND (SELECT 1 FROM sessions AS r WHERE {same("r.id", "i.id")}
-                              AND r.matter <> ${len(arguments)} LIMIT 1) IS NULL"""
+            elsewhere = f"r.matter <> ${len(arguments)}"
             where += f" AND {same('s.matter', f'${len(arguments)}')}"
         reached = "(SELECT CASE WHEN count(*) < $1 THEN 0 ELSE min(number) END FROM found)"
+        passed = f"{same('i.user_id', '$2')} AND i.number > {reached} {below.format('i')}"
         return await self._find(
             Detail.STATE,
             f"{_SESSIONS} WHERE {where} ORDER BY s.number DESC LIMIT $1",
-            [lost("sessions", f"i.user_id = $2 AND i.number > {reached} {below.format('i')}", gone=gone)],
+            [unseen("sessions", passed, unless=elsewhere)],
             *arguments,
         )
 
     async def matters(self, user: str) -> list[str]:
         """The last 10,000 labels that a user has used, the latest first."""
-        sql = f"""SELECT matter, max(number) FROM sessions WHERE {same("user_id", "$1")} AND matter <> ''
-                  AND NOT {is_prefill("id")} GROUP BY matter ORDER BY 2 DESC LIMIT 10000"""
         rows = await read_whole(
-            self._database, sql, [lost("sessions", "i.user_id = $1")], user, order="2 DESC"
+            self._database,
+            f"SELECT id, matter, number FROM sessions WHERE {same('user_id', '$1')}",
+            [unseen("sessions", same("i.user_id", "$1"))],
+            user,
+            order="2 DESC",
+            summary=f"""SELECT matter, max(number) FROM found WHERE matter <> '' AND NOT {is_prefill("id")}
+                        GROUP BY matter ORDER BY 2 DESC LIMIT 10000""",
         )
         return [matter for matter, _ in rows]
 
