@@ -145,6 +145,33 @@ async def test_a_draft_outlasts_a_reload_a_cut_a_dead_line_and_a_pause(page: Pag
         await expect(page.locator("#draft-notice")).to_be_hidden()
 
 
+async def test_a_dead_gateway_is_left_after_three_seconds(page: Page, rig: Rig) -> None:
+    """By the page's clock, which stands still unless it is moved."""
+    await page.clock.install()
+    async with line_to(rig.url) as line:
+        await sign_in(page, line.url, rig.user.key)
+        session = await start(page)
+        await page.clock.pause_at(await page.evaluate("Date.now() / 1000 + 60"))
+        await page.reload()
+        await rig.puppet.commit(session, rig.spell("shall"))
+        rig.puppet.report(["firm-01"])
+        await expect(page.locator("#draft-notice")).to_contain_text("waiting for firm-01")
+        rig.puppet.report([])
+        await expect(page.locator("#draft-notice")).to_be_hidden()
+        line.deafen()
+        await page.clock.run_for(3000)
+        await expect(page.locator("#draft-notice")).to_contain_text("connection was lost")
+        async with page.expect_request("**/stream?*heartbeat_s=1"):
+            await page.clock.run_for(500)
+
+
+async def test_a_stream_gets_heartbeats_as_often_as_the_page_asks(rig: Rig) -> None:
+    url = f"{await rig.gateway(heartbeat_s=600)}/v1/sessions/{await rig.user.create()}/stream?heartbeat_s=1"
+    key = {"Authorization": f"Bearer {rig.user.key}"}
+    async with asyncio.timeout(60), rig.http.get(url, headers=key) as stream:
+        assert b": waiting" in await stream.content.readuntil(b": waiting")
+
+
 async def test_a_refused_start_keeps_the_text_and_names_the_firm(page: Page, rig: Rig) -> None:
     await sign_in(page, rig.url, rig.user.key)
     rig.puppet.report(["firm-01"])

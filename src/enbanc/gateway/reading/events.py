@@ -39,11 +39,12 @@ async def events(
     text: TextStream,
     feeds: Feeds,
     after: int,
-    heartbeat_s: float,
+    place_s: float,
     leave: Callable[[], bool],
     place: Callable[[], Queued | None],
     *,
     queued: bool,
+    heartbeat_s: float,
 ) -> AsyncGenerator[Event, None]:
     """The session from output token `after` to its end, or until it is time to `leave`.
 
@@ -84,7 +85,7 @@ async def events(
             yield read
         elif (now := time.monotonic()) >= place_at:
             found = place()
-            place_at = now + (heartbeat_s if found else _QUIET_S)
+            place_at = now + (place_s if found else _QUIET_S)
             if not found:
                 continue
             yield found

@@ -108,10 +108,12 @@ class SessionService:
         self.closed(session_id, deleted=True)
 
     @asynccontextmanager
-    async def follow(self, user: User, session_id: str, after: int) -> AsyncIterator[Events]:
+    async def follow(
+        self, user: User, session_id: str, after: int, heartbeat_s: float = math.inf
+    ) -> AsyncIterator[Events]:
         """The session's events, for a client that can resume. Every refusal comes on entering."""
         with self.connection(user), self._hub.follow(session_id) as tail:
-            async with aclosing(await self._resume(user, session_id, tail, after)) as stream:
+            async with aclosing(await self._resume(user, session_id, tail, after, heartbeat_s)) as stream:
                 yield stream
 
     @asynccontextmanager
@@ -122,7 +124,9 @@ class SessionService:
                 del session  # and its prompt
                 yield stream
 
-    async def _resume(self, user: User, session_id: str, tail: Tail, after: int) -> Events:
+    async def _resume(
+        self, user: User, session_id: str, tail: Tail, after: int, heartbeat_s: float
+    ) -> Events:
         """Apart from `follow`, so that a stream does not keep its session's prompt in memory."""
         transcript = await self.read(user, session_id, Detail.STATE)
         session = transcript.session
@@ -130,9 +134,11 @@ class SessionService:
         if after > last:
             raise RequestError(f"after can be at most {last} for this session", "after")
         tail.absorb(transcript)
-        return await self._events(session, tail, after, resumable=True)
+        return await self._events(session, tail, after, heartbeat_s, resumable=True)
 
-    async def _events(self, session: Session, tail: Tail, after: int, *, resumable: bool) -> Events:
+    async def _events(
+        self, session: Session, tail: Tail, after: int, heartbeat_s: float = math.inf, *, resumable: bool
+    ) -> Events:
         text = await self._catalog.text_stream(session)
 
         known, heard_at = 0, time.monotonic()
@@ -151,6 +157,7 @@ class SessionService:
             *(session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave),
             partial(self.place, session.id),
             queued=session.state == "queued",
+            heartbeat_s=min(heartbeat_s, self._config.heartbeat_s),
         )
 
     def closed(self, session_id: str, *, deleted: bool = False) -> None:

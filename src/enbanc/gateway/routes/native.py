@@ -1,5 +1,6 @@
 """The routes that a user's own sessions are started, read and ended by."""
 
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -108,7 +109,9 @@ async def stream(request: web.Request) -> web.StreamResponse:
     if last_event := request.headers.get("Last-Event-ID"):
         after = whole_number("Last-Event-ID", last_event)
     untold = Heartbeat, *(kind for name, kind in _ON_REQUEST.items() if not _flag(request, name, "0"))
-    async with gateway.sessions.follow(user, request.match_info["id"], after) as events:
+    asked = request.query.get("heartbeat_s")
+    heartbeat_s = math.inf if asked is None else whole_number("heartbeat_s", asked, 1)
+    async with gateway.sessions.follow(user, request.match_info["id"], after, heartbeat_s) as events:
         return await sse.send(request, events, partial(_frame, untold=untold))
 
 

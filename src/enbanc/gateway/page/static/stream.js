@@ -4,8 +4,9 @@ import { ApiError, TIMEOUT_MS, lost, persist, sessionPath } from "./api.js";
 
 const EVENTS = "text/event-stream";
 
-/** The gateway sends a heartbeat every 5 s, so a longer silence means a dead connection. */
-const SILENCE_MS = 15_000;
+/** A stream asks for a heartbeat each second. The silence that it bears doubles, in case the gateway is only slow. */
+const FIRST_SILENCE_MS = 3000;
+const LONGEST_SILENCE_MS = 15_000;
 
 /** Over HTTP/1.1 a browser has six connections to a site for all its tabs, and every other request needs one. */
 const MOST_STREAMS = 3;
@@ -25,7 +26,7 @@ export async function ifStreamIsFree(stream) {
  */
 export function follow(api, id, after, signal, on) {
   async function attempt(silence, heard) {
-    const path = sessionPath(id, `/stream?after=${after}&queued=1&reading=1`);
+    const path = sessionPath(id, `/stream?after=${after}&queued=1&reading=1&heartbeat_s=1`);
     const response = await api.open(path, { signal: AbortSignal.any([signal, silence]) });
     on.connected();
     for await (const { name, data } of events(response, heard)) {
@@ -39,7 +40,12 @@ export function follow(api, id, after, signal, on) {
     }
     throw lost();
   }
-  return persist(() => unlessSilent(SILENCE_MS, attempt), signal, on.lost);
+  let silenceMs = FIRST_SILENCE_MS;
+  const patiently = (silence, heard) =>
+    attempt(silence, heard).finally(() => {
+      if (silence.aborted) silenceMs = Math.min(2 * silenceMs, LONGEST_SILENCE_MS);
+    });
+  return persist(() => unlessSilent(silenceMs, patiently), signal, on.lost);
 }
 
 /** The answer to a POST. One that takes long comes as the last of a stream, after events for `onProgress`. */
