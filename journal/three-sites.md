@@ -29,7 +29,7 @@ Three sites and three firms ran in network namespaces, on a machine with a load 
 | Sending a slow request to a second gateway too | Not built. It doubles the load just when the gateways are slow |
 | **TCP keep-alive, and 3 s to connect** | The other kernel answers however busy its gateway is. The store's connections already did this, and now share the code |
 
-Linux's `TCP_USER_TIMEOUT` also ends a connection whose reader leaves its buffer full, so bodies over 32 KiB go without it. The page cannot set any of this, and still waits 15 s.
+Linux's `TCP_USER_TIMEOUT` also ends a connection whose reader leaves its buffer full, so bodies over 32 KiB go without it. [The page](#the-page) cannot set any of this.
 
 **The dead coordinators were given time to find the store.** The store was back 3 s after the cut, and the takeover came 3 s after that: the grace that follows any outage.
 It now ends a second after most coordinators are back (9b43f6f). On separate machines, takeovers came 1.7 to 2.6 s after the store could commit.
@@ -54,10 +54,32 @@ and a standby found its disk slow at about the 21st.
 **The hosts were shared, and got busier.** From the second pair on, site A's coordinators wrote 14 to 18 tokens/s while C's wrote 22 to 26. Its host had by then withheld 2,623 s of processor time,
 against 3,637 s that it used. So the later pairs mostly measure the hosts. Site A's machine was replaced after the second fault, with an empty disk. All three hosts then withheld one to two cores.
 
-**The trial that missed 8 s is not mended.** The other sites' coordinators had called themselves slow, so site B held 390 of the 400 sessions when it lost power.
+**One trial missed 8 s.** The other sites' coordinators had called themselves slow, so site B held 390 of the 400 sessions when it lost power.
 They were taken over 1.6 to 4.3 s after the cut. At 5.8 s one heir found itself well again, and took 290 of them from the other three, so many were opened twice. Pauses of over 6 s numbered about 80.
-An heir of last resort could keep its sessions for 8 s, as `Restraint` has others do. But the first to do so would then look like the only fit heir, and take them all. That needs trying in the model of rounds first.
+An heir of last resort could keep its sessions for 8 s, as `Restraint` has others do. But the first to do so would then look like the only fit heir, and take them all. So the wait is the taker's instead: for 10 s after any coordinator's last heartbeat, nobody claims for mere slowness.
+A slow owner still writes, and no death is declared sooner. In the model of rounds, each session now moves once in those 8 s.
 The later trials are of the other two sites, and do not stand in for this one.
+
+## Where the seconds go
+
+From the logs of one run of `tests.sites.outage` at 7d8a98d: three firms, six lawyers, no delay between sites, and a load of about 20 on 32 cores. The longest pause was 4.1 s. The cut's moment is inferred from the gateways' time-outs.
+
+| Until | Takes, s | Could it be shorter? |
+| --- | --- | --- |
+| The standbys have left the silent primary | 1.9 | 1.5 s is `failover_after_s`. [0.5 s saved a second](failover.md#speed), but starved machines already cause needless elections |
+| One has won, and the other follows it | 0.4 | Little |
+| The dead coordinator's sessions are claimed | 1.4 | Its silence is counted in heartbeats that the store accepts, so this cannot begin earlier |
+| Their first new token | 0.4 | It grows with the texts that the firms must be sent |
+
+Clients leave the dead gateway after 3 s, beside all this. At the peak on separate machines the first two rows took 3.5 to 4 s and the third 1.7 to 2.6 s, which leaves 1 to 2 s of the 7.3 and 7.5 for the last.
+
+The third row could overlap the first if gateways reported a coordinator whose link has been silent for 2 s. That was not built: a starved coordinator is silent too, and the unanswered dial that tells them apart ended 0.4 s after the claims.
+So no timer was shortened, and **3 s for a whole site is not reached**.
+
+## The page
+
+A browser has no keep-alive to set, so the page asks for a heartbeat each second and reopens a stream after 3 s of silence. That can take a busy gateway for a dead one, which costs one more request.
+So each such silence doubles the next, up to the former 15 s. That also suits an older gateway, which ignores the request. Which gateway it then reaches is up to nginx. Requests other than streams keep their 45 s.
 
 ## Also seen
 

@@ -251,6 +251,17 @@ def test_a_starved_coordinator_hands_over_and_inherits_nothing_until_it_is_well(
     assert not Note.decode(bench.registry["a"].note).slow
 
 
+def test_sessions_of_the_dead_settle_before_an_heir_that_has_recovered_takes_them() -> None:
+    bench = Bench("abcde")
+    bench["b"].starved = bench["c"].starved = 0.6
+    bench.rounds("abcde", LONG)
+    assert bench.rounds("bc", DEAD_ROUNDS + 1).keys() == {"b", "c"}
+    bench["c"].starved = 0
+    bench.rounds("bc", int(8 / ROUND_S))
+    assert bench.moved == {"silent": SESSIONS}
+    assert bench.rounds("bc", LONG) == {"c": SESSIONS}
+
+
 def test_nothing_moves_when_all_are_starved_alike_or_one_is_for_a_moment() -> None:
     bench = Bench()
     for node, starved in zip(bench.nodes.values(), (0.8, 0.6, 0.7), strict=True):
@@ -295,6 +306,7 @@ def circle(trouble: str, rounds: int, names: str) -> Bench:
     """`b` inherits from `a`. Whoever takes sessions seems in trouble for so many rounds, or until they go."""
     bench, held = Bench(f"a{names}"), Counter[str]()
     bench.rounds("b", DEAD_ROUNDS)
+    del bench.registry["a"]  # Or the calm after a death would outlast the shortest trouble.
     for _ in range(2400):
         for name in names:
             held[name] = held[name] + 1 if name in bench.owners.values() else 0

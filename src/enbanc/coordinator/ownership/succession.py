@@ -22,6 +22,8 @@ _GRACE_ROUNDS = 12
 _LAPSES, _LAPSE_MEMORY_ROUNDS = 3, 80
 """One that has itself passed for dead this often and lately is on an overloaded machine, and would be no
 better an owner. It allows the others `_GRACE_ROUNDS` more."""
+_SETTLING_ROUNDS = 40
+"""For so long after a death nothing moves for mere slowness, so that no session is opened twice running."""
 _FORGET_ROUNDS = 240
 
 Reason = Literal["silent", "draining", "slow", "cut_off"]
@@ -136,8 +138,11 @@ class Succession:
     def moving(self, holdings: Iterable[Holding]) -> dict[Holding, tuple[Reason, list[str]]]:
         """Those of which we are an heir, with the reason and all heirs. Read them before the registry."""
         moving = {}
+        settling = any(peer.dead and peer.silent < _SETTLING_ROUNDS for peer in self._peers.values())
         for owner, roster in holdings:
             reason = self._peers[owner].trouble(roster) if owner in self._peers else "silent"
+            if reason == "slow" and settling:
+                continue
             if reason and owner != self._name and self._name in (heirs := self.heirs(roster, reason)):
                 moving[owner, roster] = reason, heirs
         return moving
