@@ -12,7 +12,7 @@ import pytest
 from enbanc.gateway.status.store import StoreWatch
 from enbanc.replica.election import changes
 from enbanc.replica.election.members import Members
-from enbanc.replica.health.status import discover
+from enbanc.replica.health.status import discover, https, tell
 from enbanc.store import StoreError, open_store
 from enbanc.store.postgres.servers import postgres_address
 from tests.replica.load import loaded
@@ -129,6 +129,23 @@ async def test_a_change_outlives_its_command_and_its_primary(trio: Trio) -> None
         async with asyncio.timeout(180):
             assert b"The members are" in (await (await command(trio)).communicate())[0]
         trio.kill(leaving, (await trio.healthy())[0])
+
+
+async def test_a_newcomer_without_a_vote_can_be_lost_with_the_primary(trio: Trio) -> None:
+    """It has caught up, and the change is held at that step by a second newcomer that never starts."""
+    await trio.healthy()
+    async with loaded(trio.address) as load:
+        primary, *_ = await trio.healthy()
+        new, absent = trio.recruit(trio.members, 2)
+        trio.kill(absent)
+        async with https(trio.identity, 60) as client:
+            assert await tell(client, trio.nodes[primary], changes.CHANGE, wanted(trio))
+        await trio.wait_for(lambda roles: roles[new] == "standby")
+        trio.kill(new, primary)
+        await load.advance()
+        trio.start(new, absent)
+        await reached(trio, lambda members: len(members.voters) == 5)
+        await load.advance()
 
 
 async def test_a_node_that_was_lost_in_a_power_cut_is_replaced_only_by_force(

@@ -148,17 +148,18 @@ class Node:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(revocations.enforce(config.node, credentials, disk))
-                await self._serve(index, await self._seating.join(index, disk), recovery)
+                await self._seating.join(index, disk)
+                await self._serve(index, recovery)
         finally:
             if recovery:
                 recovery.cancel()
                 await asyncio.gather(recovery, return_exceptions=True)
 
-    async def _serve(self, index: int, etcd: Process, recovery: Awaitable[Process] | None) -> None:
+    async def _serve(self, index: int, recovery: Awaitable[Process] | None) -> None:
         member = self._member = Member(self._config, index, self._disk, self._etcd, self._peers)
         member.resumed_at = self._seating.resumed_at
         offsite = self._config.offsite
-        keeper = Keeper(self._config, self._bind, self._disk, member, etcd)
+        keeper = Keeper(self._config, self._bind, self._disk, member, lambda: self._seating.process)
         archiver = Archiver(self._config, self._disk, member, self._peers)
         repairer = Repairer(self._config, self._disk, member, archiver)
         shipper = Shipper(self._config, offsite, self._disk, member, archiver) if offsite else None
@@ -173,6 +174,7 @@ class Node:
             tasks.create_task(self.membership.confirm(member))
             tasks.create_task(self.membership.lead(member))
             tasks.create_task(self._seating.guard(member))
+            tasks.create_task(self._seating.settle(index, self._disk))
             tasks.create_task(keeper.run(recovery))
             tasks.create_task(keeper.inspect())
             tasks.create_task(archiver.run())
@@ -180,10 +182,9 @@ class Node:
             if shipper:
                 tasks.create_task(shipper.run())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))
-            while etcd.poll() is None:
+            while True:
                 self._seating.check(index)
                 await asyncio.sleep(POLL_S / 2)
-            raise ProgramFailed(f"etcd ended with status {etcd.returncode}")
 
 
 def _first_cause(error: BaseException) -> str:

@@ -2,14 +2,15 @@
 
 etcd holds nothing that must outlive it. Unless a node was parked, each start joins as a new member, or founds
 a new cluster with all other voters. So an old disk cannot turn back etcd's votes. To tell them from the
-store's members, etcd's are called seats.
+store's members, etcd's are called seats. A newcomer with no vote has none, and is the others' *guest*.
 """
 
 import base64
 import hashlib
 import json
+import random
 import secrets
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -44,6 +45,8 @@ class TermRecord(NamedTuple):
 
 class Etcd:
     def __init__(self, config: StoreConfig, bind: str, client: aiohttp.ClientSession) -> None:
+        self.hosts: Callable[[], Sequence[str]] | None = None
+        """Set while this node is a guest. It gives the nodes whose etcd it may call."""
         self._config = config
         self._bind = bind
         self._client = client
@@ -52,17 +55,28 @@ class Etcd:
         """Replaces this node's old seat with a new one, and returns all that have one.
 
         Those that are running must be a majority even then, in case this node never takes it up.
+        A guest's counts only from `promote`, and etcd allows one such seat at a time.
         """
-        node = self._config.node
+        node, guest = self._config.node, self.hosts is not None
         await self._call("kv/range", {"key": _encode(_TERM)}, through)
-        seats = await self.seats(through)
+        listed = await self._call("cluster/member/list", {}, through)
+        seats, counted = _seats(listed), _seats(listed, learners=False)
         if seats.keys() - nodes:
             raise OtherNodes
-        if 2 * len(seats.keys() & running) <= len({node, *seats}):
+        if not guest and 2 * len(counted.keys() & running) <= len({node, *counted}):
             raise EtcdError("too few of its members are running")
         if node in seats:
             await self.unseat(seats[node], through)
-        return set(_seats(await self._call("cluster/member/add", {"peerURLs": [_url(node)]}, through)))
+        seat = {"peerURLs": [_url(node)], "isLearner": guest}
+        return set(_seats(await self._call("cluster/member/add", seat, through)))
+
+    async def promote(self) -> None:
+        """Makes a guest's seat count, and turns to its own etcd. Raises until that has caught up."""
+        node, listed = self._config.node, await self._call("cluster/member/list", {})
+        if node not in _seats(listed, learners=False):
+            await self._call("cluster/member/promote", {"ID": _seats(listed).get(node)})
+        await self._call("kv/range", {"key": _encode(_TERM)}, node)
+        self.hosts = None
 
     async def unseat(self, seat: str, through: str | None = None) -> None:
         await self._call("cluster/member/remove", {"ID": seat}, through)
@@ -150,7 +164,7 @@ class Etcd:
         await self._call("kv/deleterange", {"key": _relay_key(index)})
 
     async def _call(self, method: str, request: object, through: str | None = None) -> Any:
-        node = through or self._config.node
+        node = through or random.choice((self.hosts() if self.hosts else ()) or [self._config.node])
         # A request that was passed to a frozen etcd leader must be given up by the time an election is due.
         timeout = (
             aiohttp.ClientTimeout(self._config.failover_after_s) if through is None else self._client.timeout
@@ -165,8 +179,9 @@ class Etcd:
             raise EtcdError(str(error) or "no answer") from None
 
 
-def _seats(answer: Any) -> dict[str, str]:
-    places = {each["ID"]: address.split(each["peerURLs"][0].partition("//")[2]) for each in answer["members"]}
+def _seats(answer: Any, *, learners: bool = True) -> dict[str, str]:
+    chosen = (each for each in answer["members"] if learners or not each.get("isLearner"))
+    places = {each["ID"]: address.split(each["peerURLs"][0].partition("//")[2]) for each in chosen}
     return {address.join(host, port - Port.ETCD_PEERS): seat for seat, (host, port) in places.items()}
 
 

@@ -68,6 +68,8 @@ class Member:
         self.verification = Verification(config, disk, peers)
         self.released_in: Term | None = None
         """Set by the keeper as it lets Patroni start, which will therefore never see an earlier term."""
+        self.patronis_host = ""
+        """Set by the keeper while Patroni asks another node's etcd. A stale answer could undo a vote."""
         self._config = config
         self._name = disk.witness(member_name(index))
         self._disk = disk
@@ -93,6 +95,7 @@ class Member:
             position=reading.position if reading and not self._disk.surplus else EMPTY,
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
+            guest=self.guest,
             unchecked=self.unchecked,
             reprieved=self.reprieved,
             seal=self.verification.seal,
@@ -112,6 +115,18 @@ class Member:
     @property
     def members(self) -> Members:
         return self._peers.members
+
+    @property
+    def guest(self) -> bool:
+        return self._etcd.hosts is not None
+
+    @property
+    def host(self) -> str:
+        """The node whose etcd a guest's Patroni should ask. Given several, it stays with a dead one."""
+        if not self._etcd.hosts:
+            return ""
+        running = self._etcd.hosts()
+        return self.patronis_host if self.patronis_host in running or not running else running[0]
 
     @property
     def proven_to(self) -> int | None:
@@ -409,7 +424,7 @@ class Member:
                     "all nodes that held the database have lost it; bring one's disk back, "
                     "or empty every data_dir and restore a backup"
                 )
-        elif not self._fit_to_vote:
+        elif self.guest or self.patronis_host or not self._fit_to_vote:
             return
         elif self._vote is None or self._vote.recess != recess.id:
             proven = [node for node, peer in self._peers.current().items() if peer.proven]

@@ -122,6 +122,8 @@ class Membership:
                 members, reading, mark = self._peers.members, member.reading, member.witnesses.mark
                 if not (reading and member.reign and mark):
                     continue
+                if members.joint and any(peer.guest for peer in self._peers.current().values()):
+                    continue  # The old voters keep their seats in etcd until the new have theirs.
                 if (mark.members, mark.position.timeline) == (members.version, reading.timeline):
                     heard = self._peers.current() | {member.index: member.status()}
                     places = {n: s.position for n, s in heard.items() if s.role in ("primary", "standby")}

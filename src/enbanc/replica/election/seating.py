@@ -16,12 +16,14 @@ from enbanc.replica.election.etcd import Etcd, EtcdError, OtherNodes
 from enbanc.replica.election.member import Estranged, Member
 from enbanc.replica.election.parking import Parking
 from enbanc.replica.health import fitness
-from enbanc.replica.health.status import POLL_S, Peers, Status
+from enbanc.replica.health.status import POLL_S, Peers, Status, newest_members
 from enbanc.replica.postgres.disk import Disk
-from enbanc.replica.postgres.programs import Process
+from enbanc.replica.postgres.programs import Process, ProgramFailed
 
 _SEATS_S = 2.0
 _REPEAT_S = 30.0
+_SETTLING_S = 10.0
+_NO_SEAT = "etcd gives this node no seat: check that all four ports of each node are open to the others."
 _NO_MEMBER = "This node is no member: take it in with `enbanc store members`, or stop it."
 
 log = structlog.get_logger()
@@ -33,6 +35,8 @@ class Seating:
     def __init__(self, config: StoreConfig, etcd: Etcd, peers: Peers, parking: Parking) -> None:
         self.status = Status(name=config.name)
         self.resumed_at: int | None = None
+        self.process: Process | None = None
+        """This node's etcd, once it has a seat."""
         self._config = config
         self._etcd = etcd
         self._peers = peers
@@ -48,7 +52,11 @@ class Seating:
     def dependant(self) -> str | None:
         """Another node with a seat, if those have a majority only together with this one."""
         running = self._seats.intersection(self._running())
-        return min(running) if running and len(running) == len(self._seats) // 2 else None
+        return (
+            min(running)
+            if running and not self._etcd.hosts and len(running) == len(self._seats) // 2
+            else None
+        )
 
     async def index(self, moving: Callable[[], object]) -> int:
         """Waits until this node is a member."""
@@ -58,13 +66,17 @@ class Seating:
             await asyncio.sleep(POLL_S)
         return index
 
-    async def join(self, index: int, disk: Disk) -> Process:
-        """Resumes, takes a seat in the running cluster or, if all voters are waiting, founds a new one."""
+    async def join(self, index: int, disk: Disk) -> None:
+        """Resumes, takes a seat in the running cluster or, if all voters are waiting, founds a new one.
+
+        A node with no vote only becomes a guest, so that losing it takes nothing from etcd's majority.
+        """
         log.info("waiting for the other store nodes")
         waiting = Status(name=self._config.name, role="waiting", ticket=secrets.token_hex(8))
         founders: tuple[str, ...] | None = None
         while founders is None:
             self._require_index(index)
+            self._etcd.hosts = None
             if parked := await self._parking.resume():
                 log.info("resuming where this node stopped")
                 self.resumed_at, self._seats = parked.lsn, set(self._peers.members.nodes.values())
@@ -83,12 +95,37 @@ class Seating:
             shutil.rmtree(disk.etcd, ignore_errors=True)
         self._parking.forget()
         self.status = Status(name=self._config.name, founders=founders or ())
-        return self._etcd.start(disk, self._seats, self.status.founders)
+        if not self._etcd.hosts:
+            self.process = self._etcd.start(disk, self._seats, self.status.founders)
+
+    async def settle(self, index: int, disk: Disk) -> None:
+        """Seats a guest once it has a vote."""
+        due = time.monotonic() + _SETTLING_S
+        while self._etcd.hosts:
+            await asyncio.sleep(POLL_S / 2)
+            members, running = self._peers.members, self._running()
+            if index not in members.electorate or not running:
+                due = time.monotonic() + _SETTLING_S
+                continue
+            try:
+                if not self.process:
+                    seats = await self._etcd.take_seat(
+                        random.choice(running), members.nodes.values(), running
+                    )
+                    self.process = self._etcd.start(disk, seats, ())
+                await self._etcd.promote()
+                log.info("this node now has a seat in etcd")
+            except (EtcdError, OtherNodes):
+                if time.monotonic() > due:
+                    self._refuse(_NO_SEAT)
 
     def check(self, index: int) -> None:
         """Raises if this seat is of no more use."""
         self._shun_old_nodes()
-        if self._peers.members.index(self._config.node) is not None:  # or the others will unseat it in turn
+        if self.process and self.process.poll() is not None:
+            raise ProgramFailed(f"etcd ended with status {self.process.returncode}")
+        dropped = self._peers.members.index(self._config.node) is None
+        if not (dropped and self.process):  # or the others will unseat it in turn
             self._require_index(index)
         heard, spent = self._peers.current().items(), ("", *self.status.founders)
         restarted = {self._peers.nodes[node] for node, peer in heard if peer.ticket not in spent}
@@ -130,15 +167,23 @@ class Seating:
         if founders or (index in members.electorate and members.electorate <= waiting.keys()):
             self._seats = members.addresses(members.electorate)
             return founders or tuple(waiting[node] for node in sorted(members.electorate))
+        newest = newest_members(heard.values(), members)
+        if newest != members and newest.index(self._config.node) not in newest.electorate:
+            return None  # Its settings give it a vote that it is about to lose.
         if running := self._running():
             with contextlib.suppress(EtcdError):
+                if index not in members.electorate:
+                    self._etcd.hosts, self._seats = self._running, members.addresses(members.electorate)
+                    await self._etcd.read()
+                    return ()
                 nodes = members.nodes.values()
                 self._seats = await self._etcd.take_seat(random.choice(running), nodes, running)
                 return ()
         return None
 
     def _running(self) -> list[str]:
-        return [self._peers.nodes[n] for n, peer in self._peers.current().items() if peer.role != "waiting"]
+        heard = self._peers.current().items()
+        return [self._peers.nodes[n] for n, peer in heard if peer.role != "waiting" and not peer.guest]
 
     def _require_index(self, index: int) -> None:
         if self._peers.members.index(self._config.node) != index:

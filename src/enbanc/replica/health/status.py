@@ -52,6 +52,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """Set while its disk belongs to other members. Those above are then only its settings."""
     stray_seats: int = 0
     """How many seats in its etcd cluster belong to none of those."""
+    guest: bool = False
+    """Whether it is a newcomer that uses the others' etcd, having no seat yet."""
     leads: str = ""
     """The term in which it is a working primary."""
     unchecked: bool = False

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Literal
 
@@ -44,7 +44,9 @@ async def recover(config: StoreConfig, index: int, bind: str, disk: Disk) -> Pro
 
 
 class Keeper:
-    def __init__(self, config: StoreConfig, bind: str, disk: Disk, member: Member, etcd: Process) -> None:
+    def __init__(
+        self, config: StoreConfig, bind: str, disk: Disk, member: Member, etcd: Callable[[], Process | None]
+    ) -> None:
         self.copying = False
         self._config = config
         self._bind = bind
@@ -242,11 +244,15 @@ class Keeper:
         self._copied, self._inspector.cut_short = False, 0
         while not self._member.term or self._member.term.primary == self._member.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
-        patroni.release(self._config, self._member.index, self._bind, self._disk)
+        self._release()
         self._member.released_in = self._member.term
         ending = await self._watch(process)
         await self._stop()
         return ending
+
+    def _release(self) -> None:
+        host = self._member.patronis_host = self._member.host
+        patroni.release(self._config, self._member.index, self._bind, self._disk, host or self._config.node)
 
     async def _watch(self, process: Process) -> _Ending:
         moved_at, lsn, began_in = 0.0, 0, self._member.term
@@ -254,6 +260,10 @@ class Keeper:
         while process.poll() is None and self._disk.exists and not self._member.damaged:
             if self._disk.diverged:
                 return "diverged"
+            if self._member.reading and self._member.patronis_host != self._member.host:
+                process.kill()  # It reads etcd's address only as it starts. PostgreSQL runs on.
+                process = patroni.load(self._member.index, self._disk)
+                self._release()
             if self._member.may_shed_flaw():
                 log.warning("the database has a bad page, and is replaced")
                 return "useless"
@@ -292,5 +302,5 @@ class Keeper:
 
     async def _stop(self) -> None:
         self._member.distrust_disk()
-        await self._disk.shut_down(sparing=self._etcd)
+        await self._disk.shut_down(sparing=self._etcd())
         self._member.distrust_disk()  # it may have been read once more as it stopped

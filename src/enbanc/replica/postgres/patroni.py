@@ -76,7 +76,8 @@ def load(index: int, disk: Disk) -> Process:
     return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS, env=witness)
 
 
-def release(config: StoreConfig, index: int, bind: str, disk: Disk) -> None:
+def release(config: StoreConfig, index: int, bind: str, disk: Disk, host: str) -> None:
+    """`host` is the node whose etcd it asks. A voter names itself, so its view never goes back."""
     authority, certificate, key = (str(disk.identity / name) for name in ("ca.pem", "cert.pem", "key.pem"))
     login = {
         "username": "postgres",
@@ -102,8 +103,8 @@ def release(config: StoreConfig, index: int, bind: str, disk: Disk) -> None:
             "verify_client": "required",
         },
         "etcd3": {
-            "hosts": [endpoint(config.node, Port.ETCD)],
-            "use_proxies": True,  # only this node's member, whose view never goes backwards
+            "hosts": [endpoint(host, Port.ETCD)],
+            "use_proxies": True,  # or it would find the others
             "protocol": "https",
             "cacert": authority,
             "cert": certificate,
