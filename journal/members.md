@@ -58,8 +58,8 @@ It is used only when the majority cannot spare the node. A crash leaves no token
 
 ## Two of four seats
 
-While one of three nodes is replaced, etcd has four seats, and a majority is three. So losing the newcomer and an old node stops the store, although two of the three voters run. **This is not mended.**
-The primary unseats a silent newcomer at its second look, within about 4 s. By reading, that cannot help if a node that is staying goes first, since that one is never unseated.
+A newcomer first took its seat in etcd as soon as it was named. With four seats a majority is three, so for the length of a copy, losing it and an old node stopped the store, although two of the three voters ran.
+Unseating a silent newcomer took the primary about 4 s, and needed that same majority.
 
 `test_a_change_outlives_its_command_and_its_primary` timed out once. Its logs show no unseating, and etcd timing out at both survivors.
 At cd7792a a model forced the suspected order under load: it waited for the fourth seat, froze the newcomer, and killed it with the primary. All three trials stood still until nodes were restarted, 15 s later.
@@ -70,7 +70,22 @@ At cd7792a a model forced the suspected order under load: it waited for the four
 | The primary | After 15.0 s. The survivors give up their seats after 10 s, and all found etcd again |
 | Both | After 5.0 s |
 
-Nothing acknowledged or shown was lost. Seating the newcomer as an etcd learner until it votes might remove the limit, and has not been tried.
+Nothing acknowledged or shown was lost.
+
+| Option | Verdict |
+| --- | --- |
+| An etcd learner until it votes | Not built. etcd 3.4 allows one, and growing to five has two. A learner also serves no transaction, so it would need the others' etcd anyway |
+| Unseat the leaver first | Not built. With two seats, one fault stops the store |
+| **No seat until it votes** | Chosen. It is a *guest*, which calls the others' etcd. At the joint step it takes a learner's seat and promotes it, and the primary waits for that before it drops the old voters |
+
+A guest's Patroni could get a stale answer and follow a deposed primary again, so a guest casts no vote with its log. That and the primary's wait only delay steps, as the model's schedules already do. No rule of the model changed.
+
+Two first attempts failed. Given all the voters' addresses, Patroni stayed with a dead one, so it now gets one, and is restarted alone when that changes. And a newcomer that started after the change had begun took a seat by its own list, before it had adopted the real one.
+`test_a_newcomer_without_a_vote_can_be_lost_with_the_primary` holds a change at that step, and then kills both.
+
+**What cannot be closed.** Once the newcomer has a vote, it and the primary are two of the three new voters, and no order of seats lets a store outlive that. Also, etcd changes one seat at a time, so from three to three
+it must pass through two or four. Two fail at one fault. Four fail at two, of which only the newcomer with the leaver would have left the store its joint quorum. Four lasted 0.3 and 0.4 s in two replacements, by the nodes' logs.
+No test aims a fault at that moment.
 
 ## Measurements
 
