@@ -17,6 +17,7 @@ from enbanc.models.hf.attention import QUERIES, attend
 from enbanc.models.hf.experts import STRIP, multiply_experts, scratch_floats
 from enbanc.models.hf.graph import ATTEND, EXPERTS_UP, LINEAR, Graph
 from enbanc.models.hf.integer import BLOCK, ROUNDED
+from enbanc.models.hf.lone import SPINS, multiply_row, new_desks, only_products
 from enbanc.models.hf.matmul import PANEL, project
 from enbanc.models.hf.native import (
     CACHE_LINE,
@@ -39,7 +40,6 @@ _OWN_ROWS = 32
 """With this many rows for each thread, each starts on rows of its own, which stay in its core's cache."""
 _CLAIM_ROWS = 192
 """A claim takes up to 0.5 µs between distant cores, so it is for about this many rows of panels."""
-_SPINS = 2000  # before a waiting thread offers its core to others
 
 
 class _Selection(NamedTuple):
@@ -97,7 +97,7 @@ def _wait(counter: int, count: int) -> None:
     spins = 0
     while count_of(counter) < count:
         spins += 1
-        if spins > _SPINS:
+        if spins > SPINS:
             sched_yield()
 
 
@@ -109,7 +109,7 @@ def _work(
     wanted: _Selection,
     out: F32,
     counters: I64,
-    threads: int,
+    desks: I64,
     thread: int,
     scratch: int,
 ) -> None:
@@ -126,10 +126,14 @@ def _work(
             tasks += _tasks_of(instruction, program.layers, chosen)
         if tasks == 0 or len(chosen.rows) == 0:
             continue
-        claim = -(-tasks // (threads if chosen.shares > 1 else count_of(present)))
+        done = counters.ctypes.data + (1 + stage * (1 + every.shares)) * CACHE_LINE
+        if len(chosen.rows) == 1 and only_products(instructions):
+            own = done + CACHE_LINE, done
+            multiply_row(instructions, chosen.rows[0], stage, tasks, own, count_of(present), desks, thread)
+            continue
+        claim = -(-tasks // (len(desks) if chosen.shares > 1 else count_of(present)))
         if stage % 2 or chosen.shares > 1:
             claim = min(claim, -(-_CLAIM_ROWS * chosen.parts // len(chosen.rows)))
-        done = counters.ctypes.data + (1 + stage * (1 + every.shares)) * CACHE_LINE
         finished = fetched = turn = 0
         while turn < chosen.shares:
             share = (thread + turn) % chosen.shares
@@ -213,13 +217,11 @@ class Machine:
         # Each pass has its own counters, so a helper that starts after its end finds nothing to claim.
         # Two say whether it is abandoned, and how many threads are present.
         # Then each stage has its tasks done, and each share's tasks claimed.
-        threads = len(spaces := self._scratch)
+        desks = new_desks(threads := len(spaces := self._scratch))
         counters = aligned(len(self._program.stages) * (1 + selections[0].shares) * CACHE_LINE // 8, np.int64)
 
         def work(thread: int) -> None:
-            _work(
-                self._program, rows, *selections, out, counters, threads, thread, spaces[thread].ctypes.data
-            )
+            _work(self._program, rows, *selections, out, counters, desks, thread, spaces[thread].ctypes.data)
             if thread == 0:
                 self._report_clipping(int(np.count_nonzero(rows["clipped"])))
 

@@ -47,6 +47,12 @@ def _add(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -
     return builder.atomic_rmw("add", builder.inttoptr(address, amount.type.as_pointer()), amount, "acq_rel")
 
 
+def _reset(context: Any, builder: Any, signature: Any, arguments: Sequence[Any]) -> Any:
+    address, count = arguments
+    pointer = builder.inttoptr(address, count.type.as_pointer())
+    return builder.extract_value(builder.cmpxchg(pointer, count, count.type(0), "acq_rel", "acquire"), 1)
+
+
 def emit_prefetch(builder: Any, address: Any) -> None:
     values = [
         builder.inttoptr(address, cgutils.voidptr_t),
@@ -66,6 +72,8 @@ count_of = intrinsic(lambda context, address: (types.int64(types.int64), _load))
 """Read the counter at an address. Whatever a thread wrote before it counted is then visible."""
 count_up = intrinsic(lambda context, address, amount: (types.int64(types.int64, types.int64), _add))
 """Add to a counter, and return what it was."""
+reset = intrinsic(lambda context, address, count: (types.boolean(types.int64, types.int64), _reset))
+"""Set a counter to 0 if it has this count, and return whether it had."""
 prefetch = intrinsic(lambda context, address: (types.void(types.int64), _prefetch))
 sched_yield = types.ExternalFunction("sched_yield", types.int32())
 
