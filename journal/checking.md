@@ -120,7 +120,7 @@ later figures are from separate machines, so the comparison is not clean.
 
 ## On separate machines
 
-Six runs at 400 sessions gave [the table](../docs/chaos.md). What they taught:
+Six runs at 400 sessions gave [the table](chaos-runs.md). What they taught:
 
 - **One of two servers.** On one machine the longest waits came seconds after the fault, and were as long as those with no fault: 22
   firms had one server and stalled. With two servers for every firm the five ways cost 1.1 to 1.4 s, against 1.0 s with no fault. With the
@@ -132,3 +132,55 @@ Six runs at 400 sessions gave [the table](../docs/chaos.md). What they taught:
   nodes lost, and with the two elections that followed it cost 10.8 s. With the copy made beforehand it cost 1.1 s.
 - **The first power cut** cost about 35 s after its end and the second 12.8 s. The first restart was also an upgrade to code in a new
   folder, which compiles the kernels again.
+
+## What `enbanc chaos` counts as a breach
+
+| Promise | Breach |
+| --- | --- |
+| Saved before told | A session that is read back has fewer tokens than its client was told of. Reads follow up to 20 commit events a second. Stalled sessions are read too, since a lost token shows only until it is written again. |
+| Never lost or changed | Any such read, or the read of every session after the last fault, differs from the stream. A user's history has a session too many or too few. |
+| Only grows as a prefix | A commit does not start where the last one ended, on whichever connection and gateway. |
+| Equal to the reference | Any token or text differs from `enbanc reference`. |
+| Every firm is heard | A token arrives while a firm is away, later than it could have been in flight. Provenance, read for 100 sessions, lacks a token or a firm, or credits a server that was down. |
+| Carries on unaided | A session fails or does not resume, a request gets an error other than 429, 503 or (for a write) 504, or a node does not rejoin. |
+
+The requests are those of `peak`. Each lane repeats its first two, so that the reference can cover every token of a long
+run. Clients retry with the same idempotency key and resume with `after`. Like clients behind a load balancer, they leave
+a gateway whose `/health` fails or has not answered for 1 s. That second is part of every pause that involves a gateway.
+
+### Machines that half work
+
+`--store postgres --faults half` runs these seven, which their roles alone do not select. During each it runs `enbanc status`, and prints the answer and its time.
+On one machine a slow disk is imitated by delaying each flush.
+
+| Fault | What happens | Goal, s |
+| --- | --- | --- |
+| `primary-cut-from-clients` | The primary is cut from gateways and coordinators, but not from its standbys. | 8 |
+| `gateway-cut-from-store` | One gateway is cut from the store only. | 3 |
+| `primary-power-slow-heir` | A standby's disk does 100 operations a second, and the primary loses power. | 8 |
+| `standby-power-slow-twin` | One standby's disk does 20 operations a second, and the other loses power. | 5 |
+| `primary-lossy` | A fifth of the primary's packets are lost. | 6 |
+| `standby-power-both` | Both standbys lose power. The pause counts from their return. | 6 |
+| `primary-full-standby-down` | A standby is down, and the primary's disk fills. The pause counts from when space is freed. | 6 |
+
+### The other checks
+
+| Tests | What they show |
+| --- | --- |
+| `tests/promises` | Each promise on real processes, through HTTP only. The coordinator is killed before a commit, with one in flight, inside its transaction and after it. |
+| `tests/oracle` | A plain Python oracle, written from the decoding rule alone, agrees with the reference. Tokens follow the tempered blend and are independent. |
+| `tests/simulation` | The real engine, scorer, session logic and SQL without sockets: 2,000 seeded schedules of lost, repeated, reordered, replayed and late messages, takeovers, commits in doubt and crashes, and a crash at every step. A seed also draws the users, the firms' room for sessions and each server's cap. Every frame decoder is fuzzed. |
+| `tests/chaos` | The whole table of faults at a small size. It judges promises and not pauses, since a test machine may be busy. |
+| `tests/sabotage` | That the checks catch the broken builds below. |
+
+| Broken build | Must be caught by |
+| --- | --- |
+| It acknowledges before the write, blends without one firm, accepts stale answers or has no fencing | `enbanc chaos` and the simulation |
+| Its store never flushes | `enbanc chaos` |
+| It settles an append in doubt without its epoch, or lets a stale receipt drop a session adopted since | The simulation |
+
+A freeze alone seldom ends in a stale write to an open session, so the test of fencing arranges one, which the sound build must refuse.
+
+Compiled kernels do not check their indexes, so CI fuzzes the payloads again with the checks on. For a longer run:
+
+    NUMBA_BOUNDSCHECK=1 ENBANC_CACHE=/tmp/checked FUZZ_ROUNDS=1000 ./run test tests/simulation/test_fuzz.py

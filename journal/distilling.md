@@ -5,7 +5,7 @@
 The public trigram guessed 75% of tokens, so a chain of drafts broke after four on average. Its 8.7 MB had room for far more: 20 bytes
 a slot at a load of two thirds, and 6 an entry. An earlier trial of a pruned 4-gram on the blend's text reached 81.5% after 10 million
 tokens and 84.3% after 40 million. We expected about 90% from eight times as much. The result, 250a134, gives 96.4% at temperature 0.8,
-and [92.2% on 40 million](../docs/making-a-drafter.md#how-well-it-guesses). That seemed too good, so we checked it on a cluster of 24 firms, where the
+and [92.2% on 40 million](#how-well-it-guesses). That seemed too good, so we checked it on a cluster of 24 firms, where the
 coordinators counted 95.0% of 319,680 drafts accepted at temperature 1, against 94.9% here.
 
 **Method.** 300 continuations a temperature were written by the reference rule from held-out prompts. Those from the even-numbered documents
@@ -92,3 +92,51 @@ The student has the same form as its teachers, so 96% says little about neural f
 
 A coordinator watches its folder. A signal would need a shell on each machine just as copying does, and one more step. Sending the drafter through the store would put the firms' phrases in every
 backup. The folder must look the same twice, a second apart, so that a copy in progress is not loaded.
+
+## How well it guesses
+
+The share of tokens that the drafter's first guess gets right, for the equal blend of 24 stand-ins. Each figure is from 150 continuations
+of held-out prompts with the lengths of `peak`, about 60,000 tokens. `enbanc standins --temperature T` measures the bundled one on a
+smaller sample.
+
+| Drafter | Folder | Temperature 0.4 | 0.7 | 0.8 | 1 |
+| --- | --- | --- | --- | --- | --- |
+| `trigram`, of the public text | 8.7 MB | 77.0% | 75.3% | 74.6% | 75.4% |
+| `public`, the firms' shared base | 22.5 MB | 94.4% | 88.2% | 85.3% | 82.2% |
+| Distilled from 1 million tokens | 1.0 MB | 82.3% | 75.6% | 72.8% | 70.0% |
+| 10 million | 2.6 MB | 94.8% | 89.2% | 87.1% | 84.7% |
+| 40 million | 5.0 MB | 97.4% | 93.9% | 92.2% | 90.3% |
+| 160 million | 7.6 MB | 98.6% | 96.5% | 95.4% | 93.6% |
+| **320 million: `distilled`, the bundled one** | 7.4 MB | 99.0% | 97.4% | 96.4% | 94.9% |
+| 1,280 million | 7.3 MB | 99.4% | 98.4% | 97.6% | 96.3% |
+
+With `top_p` 0.9 the bundled one gets 99.0%, 97.2% and 92.8% at temperatures 0.4, 0.7 and 1.
+
+**Real firms will not get these figures.** The stand-ins are 4-grams, so a 4-gram can learn nearly all that they know.
+[Real drafters](real-drafters.md) is the guide to networks.
+
+### A 4-gram
+
+Each session continues 300 tokens of a public document by 1,000 at temperature 1. The samples take 2.6 bytes a token, and the drafter at most
+7.2 MB plus the tokenizer, which may have up to 65,535 tokens. Training on the default amount takes about 40 core-seconds and 3 GB.
+
+Under the `reference` conditions, on a busy machine and with the bundled drafter, 64 sessions write 4,000 tokens a second and 400 write
+10,000. So the default amount takes about 22 or 9 hours. A cluster that starts with a worse drafter is slower, so train on a little, swap, and go on with the same samples file.
+
+### The bundled one
+
+The stand-ins' blend can be sampled directly, by choosing a firm and walking its back-off, so the
+first `enbanc up` draws 320 million tokens locally, in about 150 core-seconds, and caches the drafter. A test checks that this text has the same
+distribution as the API's. Clusters of any size and weights get this one drafter, which comes from 24 equal firms.
+
+### A network
+
+This needs the `transformers` extra. Each session writes up to 128 tokens at temperature 0.7. It continues a public passage. With a chat
+template, a third of the sessions draft a clause from an instruction instead, and a third revise a passage. The network learns to pick the same token under the
+session's noise. The result is a whole model of the base's size.
+
+One prompt in eight comes from the last eighth of the public text, and is never trained on. The command reports the share of those sessions' tokens that
+the network guesses, before and after tuning.
+
+For three briefly tuned adapters of SmolLM2-135M-Instruct, with the defaults, it reported 83.8% before and 93.7% after, on 2,066 tokens. Tuning and measuring
+took 10 core-minutes of a busy machine; tuning uses up to 8 threads. Before that, those firms took about 7 minutes to write the text, on a thread each.

@@ -46,3 +46,41 @@ Real files use few of numbering's rules, so we also generated 40 files of 50 ite
 
 Word itself was not at hand. So these are unconfirmed: `LISTNUM`, that a hidden item is counted, and that notes and text boxes count their lists apart from the body.
 `AUTONUM` and the built-in `LISTNUM` lists are remarked on and not guessed, since a wrong clause number is worse than a visible gap.
+
+## What is read from Word, case by case
+
+| In Word | In the text |
+| --- | --- |
+| Automatic numbers and bullets, with restarts, legal numbering and `LISTNUM` | `1.1`, `(a)`, `ARTICLE IV`, `•` |
+| Characters in Symbol, Wingdings and Webdings | Their Unicode forms: `≥ 99%`, `5 μg` |
+| Superscripts and subscripts | `$5,000¹`, `CO₂`, `4th`. Where Unicode has no small letter, `Fee_(gross)` |
+| Cross-references, other fields and content controls | The value that was last saved. A date is not brought up to date |
+| Drop-downs and check boxes | The chosen entry, and `☒` or `☐` |
+| Empty form fields, underlined gaps and ruled tabs | `_____` |
+| Text formatted in all capitals | Capitals. Small capitals stay as they were typed |
+| Equations | One line: `P=((a+b)/2)(1+r)ⁿ` |
+| Phonetic guides | In brackets after their word |
+| Tabs and line breaks, in any colour | A space. In an upload and with `--precedent`, a line break beside a link or an email stays, so that masking can follow it, except in paragraphs with which a published precedent starts |
+
+These get a remark:
+
+| In Word | What happens |
+| --- | --- |
+| Tracked changes | They are accepted |
+| Hidden and struck-out text, and white text with no shading behind it | Left out. Words that white text parts stay apart. Hidden and struck-out text leaves no gap, but struck-out words keep two whole figures apart: `year 1~~ or ~~250` stays two, while `20~~23 or 20~~24` and `£5~~ (five)~~,000` are one. A table's style counts only in the cells that it shades |
+| Text with no fill, or a wholly transparent one | Left out, as hidden text |
+| White or unfilled text with an outline, shadow, glow or relief | **Read**, since the effect may show it |
+| A black highlight over the automatic colour, on a gradient, pattern or translucent fill. A plain colour over a style's white or empty text fill | **Read**, since the letters may show |
+| A numbering value that is set for several levels at once | Each applies at the first paragraph of its own level, unless a lower level came first. Word may differ |
+| Text with the colour of its highlight, shading or text box, such as a redaction in black | Left out. Nearly black counts as black. Text in the automatic colour on black *shading* is read, since Word shows it in white |
+| Comments, headers, footers and watermarks | Left out |
+| Pictures, charts, SmartArt, ink, embedded objects and inserted files | Left out |
+| A symbol of another font, or a field with no saved value, such as `AUTONUM` or `EQ` | `�` stands in its place |
+| Numbers in Hebrew, Arabic, Korean or kana lists, and other rare styles | Given as 1, 2, 3 |
+| Tables | Each cell becomes a paragraph, row by row |
+| Text boxes and WordArt | They follow the paragraph to which they are anchored |
+| Footnotes and endnotes | Their marks stay in place, and they follow the text. **Notes to the draft are sent too** |
+
+Bold, italics, indents, borders and other colours are dropped without a remark. Text is read if a shape or picture only covers it, or if it is in
+a text box with no plain fill, which may lie over anything. Footnotes that restart on each page are numbered straight through.
+An upload can be 10 MB, with 2,000,000 characters of text. A `.doc` file, or one with a password, is refused.

@@ -37,7 +37,7 @@ conda-forge's llama.cpp 9222 has no AVX instruction in its CPU library, which is
 
 ### On quiet cores
 
-[The manual](../docs/models.md#cost) has the speeds at `df60074`, which gave processors with only AVX2 [integer products of their own](integer-weights.md#avx2-df60074).
+[The table below](#the-speeds-at-df60074) has the speeds at `df60074`, which gave processors with only AVX2 [integer products of their own](integer-weights.md#avx2-df60074).
 
 | Aim | Floor | Goal | 360M at `6c818ac` | 360M at `df60074` | 8B-slice at `df60074` |
 | --- | --- | --- | --- | --- | --- |
@@ -77,3 +77,21 @@ The rest of this is from one busy core with AVX-512, at `6c818ac`. The shares ar
 
 So with AVX-512 the products are at 75 to 91% of what this arithmetic allows, and were left alone. A float32 exponential might save 8% at 2,000 tokens, by counting
 instructions. It was not built, since earlier fingerprints need the present one too. The worst gap was on [processors with only AVX2](integer-weights.md#avx2-df60074).
+
+## The speeds at `df60074`
+
+`taskset -c 0-3 .venv/bin/python -m enbanc.lab.engines served` needs the `transformers` extra and `gguf`.
+It fetches SmolLM2-135M-Instruct, converts it for both, and builds llama-server for your processor with CMake. `--model` also takes `360M` and `8B-slice`.
+Each server runs alone, on the same prompts, and a session writes 96 tokens.
+
+| Tokens/s | enbanc, 16 bits | 8 bits | 4 bits | llama-server, BF16 | Q8_0 | Q4_0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `360M`, one session | Not run | 58.7 | 80.2 | Not run | 68.2 | 71.0 |
+| 64 prompts of 200 tokens | 117.7 | 139.9 | 130.6 | 53.6 | 61.3 | 59.4 |
+| 16 of 2,000 | Not run | 16.8 | 18.5 | 7.3 | Not run | 7.6 |
+| `8B-slice`, one session | Not run | 25.9 | Timed out | Not run | 27.8 | 45.1 |
+| 64 of 200 | Timed out | 78.8 | 88.1 | 32.9 | 37.6 | 33.0 |
+| 16 of 2,000 | Not run | Timed out | 14.8 | 5.5 | Not run | 6.1 |
+
+That was at `df60074`, on four vCPUs of an EPYC with AVX2 but no VNNI. One session's speed is after its first token, a median of 3.
+The other rows are totals, reading included, of one run each, with eight comparisons at once on 32 vCPUs.

@@ -67,7 +67,7 @@ Turns pay only where a writing pass is dear or the read is long, so among short 
 
 ## Where it stands
 
-[The manual](../docs/contracts.md#measured) has three runs of f51ccc8. An earlier one, with seed 1, a beat of 0.2 s and a busy host, was better: 9.1 / 18.1, a ratio of 6.4 and 12.8, a p99 of 2.06 s for a text sent before, and 1.07 times the fewest tokens.
+[The table below](#three-runs-of-f51ccc8) has three runs of f51ccc8. An earlier one, with seed 1, a beat of 0.2 s and a busy host, was better: 9.1 / 18.1, a ratio of 6.4 and 12.8, a p99 of 2.06 s for a text sent before, and 1.07 times the fewest tokens.
 Between them, [a deadlock](contracts-fault-check.md) was mended by letting an overdue read take writers' room. I suspect that, and did not measure it alone.
 
 The aim was 13 tokens/s for the slowest 1% with a ratio of 3. The slowest are drafts of 40 to 110 tokens that meet a stall, and get 0.5 to 0.6 of the median, so the median would have to be 22.
@@ -84,3 +84,34 @@ What I would try next:
 - In two of three runs the gateway's queue held texts that had been sent before. They cost no reading, and should pass a new contract that waits.
 - Keeping a quiet contract ready while there is room would save some of the second column.
 - Parking only the excess of a text would make a full server much cheaper.
+
+## Three runs of `f51ccc8`
+
+`./run bench contracts --conditions long-context --limit 30 --compare 5` at `f51ccc8`, on one machine. No compared session differed from the reference.
+**150 lanes are more than four servers a firm can carry**, so new contracts queue. The host was busy in the first two runs, and in the third a server was killed.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| First token of a text sent before, p50 and p99 | 0.81, 3.48 s | 1.05, 7.71 s | 1.09, 8.03 s |
+| Of a new or edited one, p50 and p90 | 5.0, 42 s | 14.3, 47 s | 8.0, 45 s |
+| That wait less 1 s, over its own reading, p90 | 15 | 43 | 23 |
+| Tokens/s after the first, slowest 1% and median | 9.0, 17.8 | 7.5, 16.2 | 8.2, 16.0 |
+| Tokens read, over the fewest possible | 1.13 | 1.11 | 1.12 |
+| Longest pause | 2.03 s | 4.61 s | 2.79 s at the kill, and 3.02 s later |
+| Sessions that the gateway queued | 0 of 551 | 161 of 469 | 159 of 513 |
+
+### The rules in those runs
+
+A text is *long* from 4,096 tokens, or from 12,288 where most are short. Give each firm's servers their twins, or every long text is read twice.
+
+| Question | Rule |
+| --- | --- |
+| Where is it kept? | At two servers of each firm, which its user and first words choose. The one that holds less and has less to read is the home, and hands its states to the other. Both cache it for half an hour. |
+| What does a later request cost? | Only the new words, or all that follows an edit, cross the link and are read. A home that lacks the text takes its twin's states. |
+| What of those who are writing? | Passes that write take turns with passes that only read, and each turn begins at a multiple of 0.22 s on the coordinators' clocks. A session changes to its other server if that is much less burdened. |
+| Which text is read first? | The one with least left. A wait of 30 s counts as halving it, and one of 90 s as quartering it. |
+| What if the accelerator is full? | With `open_tokens`, copies are *parked* in the host's memory, and a quiet contract is only in the cache. Next go sessions that have waited 2 s for another firm, and then new texts, for up to 30 s. After that, they and the sessions that write take turns of 0.8 s. |
+| When does a copy stand in? | When its home is lost, or silent for up to 2 s. A shorter stall is not worth bringing the texts back. |
+| When must a new contract queue? | While the slowest firm has over 15 s of them to read, not counting attention. |
+
+Servers learn what a long text costs from their own passes, and coordinators draft less for it accordingly. Keep the coordinators' clocks within some 20 ms of each other; a wrong one costs only speed.

@@ -2,7 +2,7 @@
 
 At 3ee4967, 128,000 tokens took 148 s of CPU to search for names, and 3.5 s to match at every request. Another spelling of a party, typed after
 the contract, renumbered it, so every firm read it again. 512a59c has the design. Times are CPU time on a Zen 4 at a load of 50 to 80 on 32 cores.
-The text and today's figures are in [the manual](../docs/masking.md#time-and-memory).
+The text and the last figures are [below](#time-and-memory).
 
 ## Finding names
 
@@ -75,3 +75,30 @@ Revealing did not change, so there is no rule 3.
 
 One case cannot be mended without a memory. If adding a name hides more of the text before it, taking it out hides less. A matter or `mask_like` keeps it hidden.
 The cache must not, or two gateways would give two previews.
+
+## Time and memory
+
+| Seconds of CPU, by the contract's tokens | 1,000 | 10,000 | 100,000 | 128,000 |
+| --- | --- | --- | --- | --- |
+| Finding names, the first time | 1.0 | 4.5 | 53 | 65 |
+| Matching and hiding, the first time | 0.01 | 0.04 | 0.62 | 0.82 |
+| Both, with another instruction after it | 0.03 | 0.04 | 0.11 | 0.14 |
+| The same, if that has a new name | 0.04 | 0.04 | 0.20 | 0.23 |
+| The first with `mask_like` | 0.04 | 0.04 | 0.30 | 0.47 |
+| Both, after an edit in the middle | 0.20 | 0.06 | 0.49 | 0.63 |
+| Revealing all of it | 0.00 | 0.00 | 0.03 | 0.04 |
+| Reading a Word file, in runs of 20 characters | 0.05 | 0.14 | 0.99 | 1.1 |
+| Reading Markdown | 0.00 | 0.02 | 0.17 | 0.35 |
+| Reading text | 0.00 | 0.01 | 0.07 | 0.13 |
+| Placeholders | 10 | 77 | 1,078 | 1,432 |
+
+    .venv/bin/python -m enbanc.lab.study.masking_times CONTRACT.txt
+
+That is one run on an overloaded AMD EPYC, without tokenizing. The text is 59,000 tokens of CUAD, MAUD, ContractNLI and Common Paper's agreements, and then software licences,
+with one of the study's invented passages before every eighth paragraph while they last. By `tracemalloc`, matching peaks at 2 MB for 10,000 tokens and 29 MB for 128,000, and keeps a tenth.
+
+Words that are added or changed leave the masked text before them as it was, unless more of it must be hidden. So the firms need not read it again.
+A name that was found only in words that are taken out is no longer hidden, unless the request has the same matter, or names the earlier draft as `mask_like` or `parent`.
+
+A gateway searches each of a user's passages once, and matches terms only from the first change on. For that it keeps up to 64 MB of digests and offsets, with no text,
+and shares none between users. It drops hers when she deletes a draft through it, and any that have lain unused for an hour.

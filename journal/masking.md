@@ -120,3 +120,75 @@ The 45 held-out passages were scored once the design was fixed, at 2b9bdf1:
 
 One rule changed after that, for a case from outside them: the model took Grace Cook for a firm in "between Quillon Ltd and Grace Cook", so Cook was not remembered. A party of two or three
 plain words now has a person's short forms. All four figures stayed the same. In 14,383 words of 60 software licences, real names included, the share hidden went from 3.5% to 3.7%.
+
+## The rules and the held-out figures
+
+### Which spellings are hidden
+
+| A term | Also hides |
+| --- | --- |
+| Any | Other case, accents, ligatures, invisible characters and letters that look the same. Müller hides Mueller |
+| Project Heron, Bath & Body | Any separator or none: `project_heron.docx`, `Bath and Body`, `bathbody` |
+| Heron, BP | Plurals, and the inside of what is no English word: `myheron`, `bpbid`, and not "subpoena". A detected term of under four letters needs a clearer sign |
+| Grace Cook, detected | Grace and Cook, but not "cook" |
+| Quillon Widgets Ltd, detected | Quillon Widgets, Quillon and `quillon` |
+
+Misspellings, initials and translations are other terms.
+
+A party has one number, and each spelling its own placeholder, in the order of reading: Quillon Widgets Ltd is `[Party 1]`, and then Quillon `[Party 1-2]`.
+A short name that fits two earlier parties gets a number of its own. The prompt's own "Party 1" is hidden too, if that stands for a name by then.
+
+A release uncovers no other name inside the released words, and no short form that is also masked alone. Release those too.
+
+### Matters and continuations
+
+A matter keeps one user's choices (up to 500) and what was found in it (up to 2,000 terms, amounts aside). Its label's case, accents and spacing do not count.
+A draft with no matter keeps its choices in the same way, for itself and its continuations that have none: its family.
+There a release never reaches a parent's other continuations, and a Hide only may. To share choices, give the drafts a matter.
+They are erased with the last session that is in the matter or family, or descends from one that was.
+
+A continuation keeps the placeholders of its parent, and hides whatever its ancestors' matters and families hide. So does a response, for each response that it refers to.
+It can descend from 1,000 matters and families, with 10,000 terms.
+
+| A continuation in another matter, or in none | Then |
+| --- | --- |
+| Has an inherited Hide in its text or its parent's `terms` | Its own matter hides the term from then on |
+| Releases an inherited Hide | It and its own continuations send the term. The parent's matter still hides it |
+| Inherits a release | The term is sent, unless its own matter hides it. That matter does not keep the release |
+
+### What the lawyer reads
+
+A stream holds back text that may become a placeholder, so it still only grows.
+
+| The models write | The lawyer reads |
+| --- | --- |
+| `[Party 1]`, or `Party 1` | The name |
+| `[Party 1].` for Acme Inc. | One full stop. Such a mask has `shares_stop` |
+| `Principal Amount 1`, `Party 10 days`, or a `Party 1` that the prompt itself had | The same words |
+| Part of a placeholder, and are cut off | The name if only one can be meant, or else nothing |
+| One that they made up or misspelt, such as `[Party 2-1]` | The same. `unknown_placeholders` lists it in the session, the stream's `done`, a finished choice and a response |
+
+The models may also invent a figure where they saw a placeholder, and nothing points that out.
+A session keeps its `masking.rule`, so its text never changes. Under rule 1, every known placeholder is simply replaced.
+
+### What detection misses
+
+Detection is for English: in any other language, add names yourself. It uses rules, [dslim/bert-base-NER](https://huggingface.co/dslim/bert-base-NER) (MIT),
+the dictionary of `lemminflect`, `phonenumberslite` and `python-stdnum`. Each message is read alone. In doubt it hides, so a defined term,
+a verb before a name, a figure joined to an amount or the word below a link can go into a placeholder. Write names with their capitals:
+one in lower case is seldom found without a legal form. Common words after "the" can pass for a defined term.
+Past a message's first 2,000 characters the rules still read everything, and the model only excerpts around words that may be names.
+
+| Hidden whole | 45 hard passages, such as signature blocks | 100 instructions and revisions |
+| --- | --- | --- |
+| Names | 122 of 122 | 141 of 142 |
+| Addresses | 38 of 41 | |
+| Phone, account, company and identity numbers | 70 of 71 | |
+| Other words, amounts aside | 33 of 1,345 | 5 of 787 |
+
+After 6,700 words of contracts (`--after FILE`), the figures are the same, but for 38 other words in place of 33.
+The five misses were hidden in part. Of the instructions, 95 kept every other word, with one number for each party. The texts are invented, model-written
+and model-labelled, and were held back, though the model that wrote the instructions also [listed the verbs](names-and-nothing-else.md#a-second-tester).
+They are few: under earlier rules, other sets had [87% to 93% of names hidden](masking.md).
+
+    .venv/bin/python -m enbanc.lab.study.masking tests/gateway/masking/passages/held-out.jsonl --show    # or instructions-held-out.jsonl

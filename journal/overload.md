@@ -74,3 +74,26 @@ Tokenizing was a quarter of the gateway's samples, so a process for it, or a sec
 The step at 3 times may also flatter the best: redrafts pass, so it can have more than its share of them.
 
 The burst's "15 s against 108" is no miracle. Fair turns serve newcomers first, and leave the backlog with the few busiest users, whom a 90th percentile misses.
+
+## Past capacity with 24 firms
+
+./run bench overload --conditions large-models --capacity 14 --seed 1 --plot overload.png
+
+These are single runs with 24 firms and one gateway, on the usual machine. 0.3.0's host was busy. All but the burst had slightly [flatter constants](reading-once.md#a-second-search-of-the-constants) than today's.
+
+| Load, in capacities | Tokens/s in all | Slowest 1% after the first token | 0.3.0's |
+| --- | --- | --- | --- |
+| 1.5 | 8,431 | 11.9 | 4,538 and 1.6 |
+| 3 | 9,420 | 11.8 | 3,400 and 0.9 |
+| 10 | 7,963 | 11.9 | 3,100 and 0.6 |
+
+One gateway does not keep up with the last row's 140 new visits a second beside its streams. Of 12,657 sessions, 36 were refused and 6 failed for the client. Run more gateways if such a load can come.
+
+| Case | Result |
+| --- | --- |
+| `bench burst`, with a coordinator and a server killed at its height | The slowest 1% kept 10.1 tokens/s. Nine in ten first tokens were as before 15 s after it, though clearing the backlog needs 108 s. The longest 1% of waits were over 44 s |
+| `bench peak --batch 10000 --window 40` | The slowest 1% had 19.0 tokens/s, against about 20 alone |
+| `bench batch --window 40` | 18,122 tokens/s, twice `peak`'s total |
+| 50,000 waiting, with three firms | A gateway grew from 173 to 223 MiB |
+
+The floor is a mean over a session. While a server read one very long prompt for 6.7 s, its other sessions had 2 to 3 tokens/s for 9 s.

@@ -105,3 +105,21 @@ A bucket is not tied to `cache_tokens`, which coordinators do not know, so eight
 
 Withdrawn precedents stayed warm: `sent &= texts.keys()` rebinds the name when the right side is a view, so the coordinator never recorded what it had sent.
 And sessions in a coordinator's first half second got no tag, because it had not yet loaded the published texts. A new roster now hurries that load.
+
+## The rules for room in full
+
+The server leases its room to *lanes*, one for each coordinator and roster. Each has an even share at once. A lane that needs more asks every firm,
+which takes up to 50 ms and a round trip, and can have all that the others do not use.
+
+| Question | Rule |
+| --- | --- |
+| When does a session start? | Once every firm has a server that it would fill to no more than 80%, or that is empty |
+| Who goes first? | Lanes take turns, by tickets that every firm sees alike, and none passes one that does not fit. Within a lane, the user who holds least, and then the earliest to arrive |
+| Who gives way? | While any waits for room, a session that has written 256 tokens and doubled in length joins the queue. So do some of the sessions at a server that is overfull, because they grew or it took over from a lost one |
+| What if it is larger than any budget? | It runs alone at the firm's largest server |
+| What if its user's share holds it back? | No room is kept or made for it |
+| What if a lane cannot go on? | It keeps only the room that no other wants, once its coordinator has been silent for 3 s, or a firm of its roster has been gone for 2 s or hung for 30 s |
+| What of a lost coordinator's caches? | They wait up to 120 s for a new owner, and go first when open sessions need the room |
+
+Leases cross with work on the wire, so the server also checks before each call to its model. If the texts would not fit, it splits the pass and
+drops the least recently used cache, which is read again if it is needed. Published precedents are read only while they fit beside the open sessions.

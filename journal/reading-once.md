@@ -98,3 +98,17 @@ Elsewhere it was worse. At 271cdbb `small-drafter` gave 21.69, 21.21 and 20.54, 
 
 The search's real find was in its outliers. `workday` with seed 3 had slow first tokens of 4 to 14 s whatever the constants. All were the busiest user's, whom a coordinator held back as [over her share](fair-shares.md).
 She now has four times the burst while her share of the whole cluster is under a fifth. In a simulation with three firms, which had the flatter need too, the first token's p99 went from 5.8 to 1.5 s. The cluster then gave 1.69 s with that seed.
+
+## What a hand-over costs, and what is checked
+
+| Question | Answer |
+| --- | --- |
+| Who sees the state? | It reveals the model, so it goes only to the addresses in this list, in mutual TLS, and only if the certificate there is your firm's. No coordinator learns them. |
+| How quick must the network be? | A token's state times the tokens that a server reads and writes. Under `peak`, a model of 8 billion parameters in 16 bits needs about 6 Gbit/s a server. |
+| What does it cost? | For each gigabyte, about 1.6 CPU seconds at the sender and 3 to 5 at the receiver, in up to three processes for each twin. That is from `python -m enbanc.lab.bench.twins` on a shared machine, where a pair carried 4 to 8.5 Gbit/s and passes took 3 to 14% longer. Run it on yours. |
+| What if it is slower, or cut? | A copy reads whatever has been late for 1.5 s plus twice the time that reading would take. After 4 s of silence the two are no longer linked. |
+| What is checked? | Each piece's model, size and whole prefix. One session in a hundred is still read and scored by two servers. After a dispute, every server that has taken state reads all its texts again. |
+| And the values? | The Transformers back end computes the last token again when it first uses them, and reads the text if a bit differs. Damage that this misses, or any with another back end, shows only when two servers score one token. They are then in dispute. |
+| What of deletion? | A copy is an open session like any other, and is erased like one. |
+
+Linked servers also watch each other. One whose beat is 30 ms late is reported, and its copies stand in until it has caught up.

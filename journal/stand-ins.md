@@ -79,3 +79,61 @@ took another 9. So the kernel stayed simple, until [the dense row itself went](k
 
 A cold build of 24 firms took 6.4 s and 8.5 s in two runs on that machine. Tokenizing took 6.2 s on one thread and
 1.1 s on eight.
+
+## The recipe
+
+### Sources
+
+| What | From | Licence |
+| --- | --- | --- |
+| Tokenizer | Mistral 7B's SentencePiece model, by Mistral AI: `tokenizer.model.v1` in `mistral-common` 1.13.1 | Apache-2.0 |
+| Text | The ScanCode LicenseDB, by nexB Inc. and others: `licensedcode-data` 33.0.0. We join its hard-wrapped lines | CC BY 4.0 |
+
+Both come with the `standins` extra, and only building needs them. `<unk>` and `<s>` are never written, and no text
+encodes to a control token. The tokenizer reads U+2581 (▁) as a space; all other text round-trips.
+
+### Who gets which text
+
+The 2,722 licences that have a text hold 4.09 million tokens.
+
+| Part | Tokens | Documents | Chosen by | Used for |
+| --- | --- | --- | --- | --- |
+| Held out | 4% | 96 | Whole clusters of near-copies | Prompts |
+| Public | 30% | 783 | A hash of the document's name | The firms' shared base, and prompts for distilling |
+| Private | 66% | 1,843 | The `owner` field: the largest owner left goes to the firm that has least | Each firm's house style |
+
+Two documents are near-copies if half of the shorter one's runs of 8 tokens occur in the other, judged on one run in
+eight. A cluster is whatever a chain of near-copies connects.
+
+### The models
+
+firm = (1 - c) * (public + adapted) / 2 + c * cache
+
+| Term | Is |
+| --- | --- |
+| `public` | An interpolated modified Kneser-Ney 4-gram of the public text |
+| `adapted` | Witten-Bell 4-, 3- and 2-grams of the firm's own text, which back off to all of `public` |
+| `cache` | The frequency of each token among the `n` tokens of the prefix, so a stale prefix changes the scores |
+| `c` | `n / (10 * (n + 20))`: a tenth, and less for a short prefix |
+
+The context length is 131,072 tokens. Training counts in integers, and training and scoring use only IEEE `+ - * /` in a
+fixed order, so the files and the scores do not depend on the machine. A test pins both.
+
+Three drafters come with them, each with the same cache term: one distilled from their blend, which is the default; `public`;
+and `trigram`, a 3-gram of the public text.
+
+### How hard they are to draft for
+
+`enbanc standins` continues the first 300 tokens of 40 held-out documents by 300 tokens, drawn from the full, equal
+blend, and measures at each token, with the distilled drafter. The defaults are 24 firms and temperature 0.8.
+
+| Options | Total variation, firm to blend | First draft token accepted | Repeated 8-grams |
+| --- | --- | --- | --- |
+| | 0.170 | 96.7% | 0.4% |
+| `--temperature 1` | 0.174 | 95.0% | 0.0% |
+| `--tokens 2700 --prompts 10` | 0.173 | 96.6% | 1.3% |
+| `--firms 96` | 0.185 | 91.1% | 0.2% |
+| `--firms 3` | 0.094 | 88.6% | 0.2% |
+| `--temperature 0` | 0.208 | 99.9% | 93.3% |
+
+Do not benchmark the last two cases: three firms agree too well, and greedy text loops.

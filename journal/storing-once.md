@@ -48,3 +48,24 @@ The prompt of such a read raises if it is asked for a token that was not read. I
 masking began to use its source's masked text while this was being written. Hence `Detail.MASKING`.
 
 The worst figure was not the store's. A search spent 0.28 s on each match in 100,000 tokens, nearly all in Unicode normalisation. Folding only what is not ASCII made that 0.06 s.
+
+## Time in the gateway and the store
+
+`python -m tests.gateway.lengths [postgres] [mask]` sends five contracts of each length to a real gateway over HTTP, with no firms behind it.
+These are medians in ms, on SQLite unless stated, from a 32-core machine with a load average of about 50. Runs differ by a factor of two or more.
+Starts and reads return the whole prompt. The last row includes 100 tokens of output and all indexes, on PostgreSQL after a vacuum.
+
+| Operation | 1,000 tokens | 10,000 | 128,000 | 128,000, PostgreSQL | 128,000, masked |
+| --- | --- | --- | --- | --- | --- |
+| Start, new text | 24 | 85 | 864 | 963 | 46,178 |
+| Start, text sent before | 18 | 39 | 245 | 333 | 725 |
+| Read | 7 | 16 | 51 | 111 | 78 |
+| Read, no prompt | 6 | 3 | 3 | 38 | 7 |
+| Stream | 2 | 2 | 2 | 24 | 9 |
+| Export to Word | 68 | 101 | 101 | 233 | 90 |
+| Start, edited text | 22 | 39 | 186 | 387 | 1,244 |
+| List 25 | 6 | 11 | 13 | 72 | 89 |
+| Search, no match | 4 | 7 | 72 | 124 | 101 |
+| Search, 25 matches | 23 | 200 | 1,203 | 1,568 | 1,329 |
+| Delete | 12 | 11 | 24 | 81 | 34 |
+| kB that such a start stores | 13.9 | 7.9 | 8.6 | 8.6 | 8.7 |

@@ -74,3 +74,17 @@ ends its stream at once. A compatible one is kept to its end. Reading the code a
 table showed one more case (`29fb5e5`): a gateway cut off from both the store and the coordinators
 would have gone on sending heartbeats, so its clients would never have tried another. It now ends
 native streams after about a second of that.
+
+## Response times
+
+`python examples/response_times.py D` times the Python client against a running cluster, as one user's history grows. The draft has 4,000 tokens.
+These are from `0349380`, on loopback with three firms and SQLite, on a 32-core AMD EPYC at a load of 15 to 20.
+
+| Median of nine, in ms | With 10 sessions | With 10,000 |
+| --- | --- | --- |
+| The first page of the history | 9 | 13 |
+| All of the history | 9 | 1,282 |
+| The draft | 11 | 11 |
+| Its stream from token 2,000 | 11 | 11 |
+| Its provenance | 11 | 12 |
+| Its export | 116 | 134 |

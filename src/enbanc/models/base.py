@@ -58,13 +58,14 @@ class Model(ABC):
 
     The same prefix must give the same bits whatever else is in the batch, whatever was cached,
     and on every machine that reports the same fingerprint. Once loaded, it must not depend on its files.
+    A back end is made from its folder, and raises `enbanc.models.card.ModelError` for a bad one.
     """
 
     fingerprint: str
     vocabulary: Vocabulary
     context: int
     read_tokens = 16384
-    """The most prompt to read in one pass."""
+    """The most prompt to read in one pass. Keep a pass well under 2 s, or sessions show as paused."""
     thread_safe = False
     """Whether several threads may call `score` or `select` at once."""
     state_bytes = 0
@@ -133,6 +134,10 @@ class Model(ABC):
         """The list that each position of a pass asks for, with none of the tokens `banned`.
 
         Override it to keep whole rows where they were computed. The result must be this one, bit for bit.
+        For each of `batch.asks`, set the banned tokens to 0, and score the row as docs/decoding.md says.
+        List the best `k` with a score above 0, in order of token. Of equal scores the lower token wins.
+        With a `reach`, list only scores of at least `least`: the geometric mean of the best two, over
+        `reach`. The cut-off is the best score left out, or `least / 1.25` if that is more.
         """
         return select_rows(self.rows(batch), batch, banned, self.vocabulary.size)
 
