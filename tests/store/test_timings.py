@@ -98,5 +98,27 @@ async def test_an_account_stays_small_with_96_firms_and_loses_no_time(store: Sto
     timing = Timing([hour] * len(Cause), {firm: hour + firm for firm in range(96)})
     await store.timings.add([Addition(session.id, 0, 0.0, timing)])
     found = (await account(store, session)).timing
-    assert (sorted(found.firms), found.total_s) == ([*range(90, 96)], timing.total_s)
-    assert (await store.database.read("SELECT length(content) FROM timings"))[0][0] <= 90
+    assert (sorted(found.firms), found.total_s) == ([*range(90, 96)], pytest.approx(timing.total_s))
+    assert (await store.database.read("SELECT length(content) FROM timings"))[0][0] == 61
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("address", ["own"], indirect=True)
+async def test_the_largest_account_takes_under_300_bytes_just_before_a_vacuum(store: Store) -> None:
+    """With 400 sessions open, each account grows until it has an hour for every cause and firm."""
+    database, hour, sessions = store.database, 3_600_000, list[Session]()
+    await database.write("ALTER TABLE timings SET (autovacuum_enabled = false)")
+    sizes, dead = [], 0
+    for _ in range(40):
+        if dead > 50 + len(sessions) / 5:  # When PostgreSQL's defaults call for one.
+            await database.read("VACUUM timings")
+            dead = 0
+        dead += 600
+        sessions += await asyncio.gather(*(timed(store) for _ in range(200)))
+        for some, ms in (sessions[-400:], 200), (sessions[-400:-200], hour):
+            timing = Timing([ms] * len(Cause), dict.fromkeys(range(900, 996), ms))
+            await store.timings.add([Addition(each.id, 0, time.time(), timing) for each in some or sessions])
+        sizes += (await database.read("SELECT pg_total_relation_size('timings')"))[0]
+    in_its_session = 8
+    print(each := (sizes[-1] - sizes[0]) / 7800 + in_its_session)
+    assert each < 300

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import msgspec
-
 from enbanc.domain.session import FinishReason
 from enbanc.domain.timing import LEAST_DELAY_S, LEAST_DELAY_SHARE, Cause, Timing
 from enbanc.store.database import Batch, Database, Row, same
@@ -17,7 +15,8 @@ STALE_S = SAVE_EVERY_S + 2.0
 """An account that is further behind has no coordinator that keeps it."""
 _RETRY_S = 0.25
 _MOST_MS = (1 << 31) - 1
-_decode, _encode = msgspec.msgpack.Decoder(Timing).decode, msgspec.msgpack.Encoder().encode
+_EXACT_BITS = 21
+"""A time takes three bytes: so many bits, times a power of 4. It is exact up to 35 minutes."""
 
 
 class Preparation(NamedTuple):
@@ -127,7 +126,29 @@ class Timings:
 
 
 def _timing(content: bytes) -> Timing:
-    return _decode(content) if content else Timing()
+    """The number of causes and their times, and then each firm's place and time."""
+    end = 1 + 3 * content[0] if content else 0
+    firms = range(end, len(content), 5)
+    return Timing(
+        [_unpack_ms(content[at : at + 3]) for at in range(1, end, 3)],
+        {int.from_bytes(content[at : at + 2]): _unpack_ms(content[at + 2 : at + 5]) for at in firms},
+    )
+
+
+def _encode(timing: Timing) -> bytes:
+    firms = (firm.to_bytes(2) + _pack_ms(ms) for firm, ms in timing.firms.items())
+    return b"".join([len(timing.causes).to_bytes(), *map(_pack_ms, timing.causes), *firms])
+
+
+def _pack_ms(ms: int) -> bytes:
+    ms = min(max(ms, 0), _MOST_MS)
+    power = max(ms.bit_length() - _EXACT_BITS + 1, 0) // 2
+    return (power << _EXACT_BITS | min(round(ms / 4**power), (1 << _EXACT_BITS) - 1)).to_bytes(3)
+
+
+def _unpack_ms(packed: bytes) -> int:
+    power, units = divmod(int.from_bytes(packed), 1 << _EXACT_BITS)
+    return units << 2 * power
 
 
 def _timed(row: Row) -> Timed:
