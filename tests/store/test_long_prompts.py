@@ -99,8 +99,8 @@ async def test_a_contract_is_stored_once_for_each_user(store: Store) -> None:
         await index(store)
         sizes.append(await size(store) - sum(sizes))
     _, first, second, after_an_edit, his = sizes
-    assert second < 7000
-    assert after_an_edit < 10_000
+    assert second < 5600
+    assert after_an_edit < 8800
     assert his == pytest.approx(first, rel=0.01)
 
 

@@ -99,6 +99,7 @@ async def test_what_is_deleted_lives_on_in_no_file(desk: Desk) -> None:
     assert await holders_of(store, "heron") >= {"file_pieces", "chunks"}
     await desk.api.responses.delete(first["response"]["body"]["id"])
     assert not await holders_of(store, "heron")
+    assert not await store.database.read("SELECT 1 FROM chunks"), "their text is compressed"
     assert await desk.content(batch.input_file_id) == b"".join(lines[1:])
     gone, kept = await desk.records(batch.output_file_id)
     assert (gone["custom_id"], gone["error"]["code"], kept) == ("a", "session_deleted", second)
