@@ -12,7 +12,7 @@ A timer reads that between steps. Each session's share is its account, and the s
 | A firm is blamed once half have answered | Always blaming the last | Someone is always last. With two slow firms it would hide one |
 | A table of its own, with one read and one write a second for all sessions | Riding on the appends | The session that matters most stands and is then cancelled, so it makes no append. Nor can the last append hold its own delay |
 | A trigger makes the row, and coordinators only update it | Coordinators insert | An insert can cross a deletion, unless it locks sessions against the commits. One more statement at the start would be one more round trip |
-| Six firms by name | All firms | 89 bytes at most, even with an hour for each of 96 firms |
+| Six firms by name | All firms | 61 bytes at most, even with an hour for each of 96 firms |
 
 A coordinator that wakes from a freeze would put all of it to sessions that had long gone on elsewhere. So a former owner may add 5 s at most, and what nobody accounts for is shown as `moving`.
 With one of two coordinators frozen for 9 s and the other then killed, four sessions' causes added up to their 26.2 s, of which 1.8 to 2.6 s were `moving`.
@@ -30,6 +30,8 @@ I had guessed 0.2 ms for a sample in NumPy. It was 0.55, and the kernel alone br
 It was not measured with 24 firms, where a session costs the loop much more and its account little more.
 
 On PostgreSQL, 30,000 rows that were each updated twice took 254 bytes each with their indexes, or 294 with the largest account, when vacuumed every 1,000 rows. With no vacuum, 20,000 took 346 and 425. The session's own row grows by 8.
+So MessagePack's five bytes for a time became three, exact up to 35 minutes. In the store's test, with 400 sessions open and a vacuum whenever PostgreSQL's defaults call for one, the largest account takes 238 bytes in all.
+With no vacuum at all, the old form took 438 there, and 231 with 60 open. The new form was not measured so, and by arithmetic is still over 300: one statement rewrites every row of a page.
 
 ## What failed
 
@@ -37,12 +39,28 @@ On PostgreSQL, 30,000 rows that were each updated twice took 254 bytes each with
 - **Twelve sessions at `k` = 1,024 did not overload a link of 10 Mbit/s.** The test failed, and the accounts showed that the status was right: 82% of their time was rounds, and 10% that firm. The link is now 2 Mbit/s.
 - **A sentence on open sessions** changed every second, so two reads of a session that stood differed. Only ended ones have it now.
 
-With a load of 50 to 90, each of 24 faults was named in 1.1 to 4.8 s. A coordinator, drafter, twin or store that is overloaded by real work is not among them: those are only frozen for shorter and longer stretches.
+With a load of 50 to 90, each of 24 faults was named in 1.1 to 4.8 s. One later run added these:
+
+| Fault | Named after |
+| --- | --- |
+| A second drafter that is frozen, throttled, slowed or dead | 2.3, 6.4, 3.1 and 2.1 s |
+| The store, under another program's heavy transactions | 2.1 s |
+| A coordinator, under a storm of TLS handshakes | 3.3 s |
+| Either drafter at 300 µs a token, with prompts of about 1,000 tokens one after another | Not in 10 s |
+| A twin, under a storm of `worker status` requests | Not in 10 s |
+
+It was not established whether the last two loads slowed their parts at all, and they are not in the test.
+
+## Sessions that stand
+
+[In a deadlock](contracts-fault-check.md) nothing was named, since a prompt that is being read blames nobody. Now a coordinator counts the sessions whose next token each firm has owed for 5 s,
+and the status names the firm unless its servers' counts show that it is reading. That is tested on scripted statuses, and not on the deadlock itself.
 
 ## Paused
 
 A session used to be paused when it had stood for 2 s, whatever the firms were doing. That rule is gone, so a firm that reads a contract or a lost server's sessions is busy, and not absent.
-One pass of over 2 s still cannot be told from a hang: at 1.5 ms a token, a prompt of 3,500 showed as paused. At 60 µs, 127,000 did not.
+One pass of over 2 s still looked like a hang: at 1.5 ms a token, a prompt of 3,500 showed as paused. Now the server says when it is in a pass that it expected to be long, for up to three times that forecast.
+A longer timeout for all would have delayed the naming of every hang. A text that is read again shows its progress once the reading firm has owed its token for 1 s, which a twin's copy never causes.
 
 Three older faults had one cause: each place decided for itself which firms were silent.
 

@@ -241,6 +241,21 @@ def test_a_session_has_every_second_pass_while_a_contract_is_read_and_the_reader
     assert not firm.engine.reading()
 
 
+def test_a_writer_sees_how_far_her_contract_has_been_read_again():
+    firm = Firm(servers=1)
+    writer, seen = firm.ask(text(0, 20 * SIZE), max_tokens=400), []
+    while not firm.written[writer]:
+        firm.rounds(1)
+    firm.crash(0)
+    for _ in range(300):
+        firm.rounds(1)
+        seen += firm.engine.reading().values()
+    assert [each.read for each in seen] == sorted(each.read for each in seen)
+    assert len({each.read for each in seen}) > 10 and seen[-1].total > 20 * SIZE
+    assert not firm.engine.reading()
+    firm.assert_ends_right()
+
+
 def test_a_writer_leaves_a_server_that_has_much_to_read():
     firm = Firm(servers=2)
     writers = [firm.ask(text(user), user << 31, max_tokens=1500) for user in range(2)]

@@ -96,3 +96,20 @@ def test_prompts_that_are_being_read_neither_blame_a_firm_nor_hide_one() -> None
     found, _ = judged(lambda n: moment(n, [], {"b": 0.15}, reading=0.8))
     assert found is not None
     assert found.firm == "b"
+
+
+@pytest.mark.parametrize(
+    ("reads", "is_named"),
+    [({}, True), ({"read": 100}, True), ({"read": 9000}, False), ({"read_apart": 9}, False)],
+)
+def test_sessions_that_stand_are_put_to_a_firm_unless_it_is_reading(
+    reads: dict[str, int], is_named: bool
+) -> None:
+    def at(n: int) -> Status:
+        counts = {name: n * rate for name, rate in reads.items()}
+        found = moment(n, [server("a"), server("b", token_s=60e-6, **counts)], {}, reading=1)
+        found.standing = {"b": 19}
+        return found
+
+    said = [each.detail.partition(",")[0] for each in judged(at)[1]]
+    assert said == ["19 sessions have waited over 5 s for b"] * is_named

@@ -7,10 +7,12 @@ import itertools
 import json
 import re
 import sqlite3
+import ssl
 import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple, NoReturn
 from urllib.parse import urlsplit
@@ -21,6 +23,7 @@ import pytest
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Drafter, Firm
 from enbanc.lab.home import Home
+from enbanc.wire import address
 from tests.promises.test_drafter_faults import drafters
 from tests.promises.witness import PATIENCE_S, Json, Witness, frozen_node, request, until
 
@@ -131,10 +134,40 @@ async def flood(url: str) -> None:
     await asyncio.gather(*(send() for _ in range(50)))
 
 
+async def storm(host: str, port: int, question: bytes) -> None:
+    """Connections that each ask one thing."""
+
+    async def call() -> NoReturn:
+        while True:
+            with contextlib.suppress(OSError):
+                reader, writer = await asyncio.open_connection(host, port)
+                with contextlib.closing(writer):
+                    writer.write(question)
+                    await reader.read(1)
+
+    await asyncio.gather(*(call() for _ in range(90)))
+
+
+def client_hello() -> bytes:
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent := ssl.MemoryBIO()).do_handshake()
+    return sent.read()
+
+
+async def keep_sorting(store: sqlite3.Connection) -> NoReturn:
+    """Another program's heavy transactions."""
+    heavy = """BEGIN IMMEDIATE; WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000)
+               SELECT count(DISTINCT random()) FROM n; ROLLBACK"""
+    with ThreadPoolExecutor(1) as thread:
+        while True:
+            await asyncio.get_running_loop().run_in_executor(thread, store.executescript, heavy)
+            await asyncio.sleep(0.02)
+
+
 async def test_the_status_names_each_part_that_is_frozen_throttled_slowed_or_overloaded(
     start_cluster: Callable[..., Cluster],
 ) -> None:
-    conditions = Conditions(FIRMS, drafter=Drafter("trigram", 6, 3))
+    conditions = Conditions(FIRMS, drafter=Drafter("trigram", 6, 3), second_drafter=Drafter("trigram", 20))
     cluster = start_cluster(conditions, "--gateways", "2", "--max-entries", "1024", queue=False)
 
     def process(pid: int) -> Switch:
@@ -146,20 +179,36 @@ async def test_the_status_names_each_part_that_is_frozen_throttled_slowed_or_ove
     def long_prompt(number: int) -> Json:
         return request(number, prompt=[1000 + number, *range(1000, 3500)], max_tokens=1)
 
+    async def keep_killing() -> NoReturn:
+        while True:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for each in drafters(cluster, "second_drafter"):
+                    each.kill()
+            await asyncio.sleep(LOOK_S)
+
     with contextlib.closing(
-        sqlite3.connect(Home(cluster.directory).node("store") / "store.db", PATIENCE_S, isolation_level=None)
+        sqlite3.connect(
+            Home(cluster.directory).node("store") / "store.db",
+            PATIENCE_S,
+            isolation_level=None,
+            check_same_thread=False,
+        )
     ) as store:
         switches = {
             "firm firm-01": node("firm-01/0"),
             "gateway gateway-1": node("gateway-1"),
             "drafter coordinator-0": process(drafters(cluster)[0].pid),
+            "second_drafter coordinator-0": process(drafters(cluster, "second_drafter")[0].pid),
             "firm firm-02": Switch(partial(cluster.cut, 2), partial(cluster.heal, 2)),
             "store store": Switch(partial(store.execute, "BEGIN IMMEDIATE"), store.rollback),
             "server firm-00/0": node("firm-00/0"),
             "coordinator coordinator-0": node("coordinator-0"),
         }
         cycles = {"frozen": (3600, 0), "throttled": (0.87, 0.13), "slowed": (0.4, 0.02)}
+        [(feed,)] = store.execute("SELECT address FROM coordinators")
         overloads = {
+            "store store": partial(keep_sorting, store),
+            "coordinator coordinator-0": partial(storm, *address.split(feed), client_hello()),
             "firm firm-01": partial(keep_writing, cluster, 12, long_prompt),
             "gateway gateway-1": partial(flood, cluster.manifest.urls[1]),
             "firm firm-02": partial(
@@ -171,6 +220,7 @@ async def test_the_status_names_each_part_that_is_frozen_throttled_slowed_or_ove
                 await assert_named(cluster, culprit, how, partial(switch.cycle, *times))
             for culprit, overload in overloads.items():
                 await assert_named(cluster, culprit, "overloaded", overload)
+            await assert_named(cluster, "second_drafter coordinator-0", "dead", keep_killing)
 
 
 async def test_a_long_reading_blames_nobody_and_a_draft_cancelled_in_a_freeze_blames_its_firm(

@@ -74,8 +74,9 @@ class Coordinator:
         self._evaluations = Evaluations(links)
         self._intake = Intake(name, config, store, links, sessions, self._work.set)
         self._caching = Caching(store, links, sessions.sharing)
-        is_late = drafters.is_late if drafters else lambda _: False
-        self._timekeeper = keeper.Timekeeper(store, links, self._audience, sessions, is_late)
+        self._timekeeper = keeper.Timekeeper(
+            store, links, self._audience, sessions, drafters, second_drafters
+        )
         self._membership = Membership(name, config.store, links, sessions, self._intake)
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -260,6 +261,7 @@ class Coordinator:
             paused=self._sessions.paused,
             reading=(reading := self._sessions.reading()),
             queue={name: each for name, each in self._sessions.queue().items() if name not in reading},
+            standing=sum((panel.standing() for panel in panels.values()), Counter[str]()),
             spending=spending,
             spans={roster: panel.engine.span for roster, panel in panels.items()},
             servers=[server.status() for server in self._links.servers.values()],

@@ -76,7 +76,7 @@ class Pace(msgspec.Struct, frozen=True, kw_only=True):
 class Slow(msgspec.Struct, frozen=True):
     """A part that is slow."""
 
-    part: Literal["firm", "server", "coordinator", "drafter", "gateway", "store"]
+    part: Literal["firm", "server", "coordinator", "drafter", "second_drafter", "gateway", "store"]
     name: str
     """A drafter has its coordinator's."""
     detail: str

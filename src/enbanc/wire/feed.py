@@ -16,6 +16,8 @@ from enbanc.wire.spans import Span
 
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
+STANDING_S = 5.0
+"""A session stands once its next token has been owed for this long."""
 MAX_REQUEST = 1 << 20
 """The bytes in one message to a coordinator. A token takes up to five."""
 _MOST_SPENDERS = 8
@@ -62,6 +64,8 @@ class Spent(msgspec.Struct):
     """For each server, its silences that were longer than a heartbeat."""
     gateways: dict[str, float] = {}
     """For each gateway the same, and the time for which it was fully busy."""
+    second_drafter: float = 0.0
+    """For which that was late or dead."""
 
 
 class ServerStatus(msgspec.Struct):
@@ -153,6 +157,8 @@ class Status(msgspec.Struct, tag=2):
     spent: Spent = msgspec.field(default_factory=Spent)
     reading: dict[str, Reading] = {}
     """The sessions whose long prompts the firms are reading. They are not in `queue`."""
+    standing: dict[str, int] = {}
+    """For each firm, how many sessions stand for want of its answer."""
 
 
 class Nudge(msgspec.Struct, tag=3):

@@ -152,6 +152,8 @@ class ServerReport(msgspec.Struct, tag=2):
     """The part of `read` that had passes of its own."""
     unread: dict[Int64, tuple[_Count, _Seconds]] = {}
     """By handle, for this coordinator's long reads: the tokens that are read, and the time left, or 0."""
+    in_long_pass: bool = False
+    """Whether it is in a pass that it expected to be long, and that is not overdue."""
 
 
 class Serve(msgspec.Struct, tag=3):

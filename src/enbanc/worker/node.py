@@ -85,6 +85,8 @@ _STUCK_S = 0.75
 """A coordinator that works is heard more often than this."""
 _BUSY_S = 30.0
 """Hanging up on an overloaded coordinator would only make it send every session again."""
+_LONG_PASS_S, _OVERDUE = 0.5, 3
+"""A pass is long if it should take this time, and may be hung once it has taken that multiple of its own."""
 _log = structlog.get_logger()
 
 
@@ -126,6 +128,7 @@ class Worker:
         self._pacer = Pacer(config)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = ServerReport()
+        self._long_pass_until = 0.0
         self.timesheet = Timesheet(time.monotonic())
         self._record = DisclosureLog(Path(config.record)) if config.record else None
 
@@ -237,7 +240,9 @@ class Worker:
                     await self._idle(started)
                 continue
             self.timesheet.begin_pass(began, work.read, work.scored, self.scorer.token_s)
-            self.twins.begin_pass(self.scorer.lasts_s(work))
+            self.twins.begin_pass(expected_s := self.scorer.lasts_s(work))
+            if (expected_s := expected_s or self._pacer.usual_s) >= _LONG_PASS_S:
+                self._long_pass_until = began + _OVERDUE * expected_s
             for answer in await self._pacer.run(work.run, work.effort, started):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
@@ -245,6 +250,7 @@ class Worker:
                     if self._record:
                         self._record.add(uplink.identity.name, model, answer)
             self.twins.end_pass()
+            self._long_pass_until = 0.0
             self.timesheet.begin("other", time.monotonic())
             self._report.passes += 1
             self._report.scored += work.scored
@@ -299,6 +305,7 @@ class Worker:
         self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
         self._report.load, self._report.taken = self.scorer.load, self.scorer.exchange.taken
         self._report.alarms, self._report.false_alarms = self.twins.alarms, self.twins.false_alarms
+        self._report.in_long_pass = time.monotonic() < self._long_pass_until
         for uplink in self._uplinks():
             uplink.report(self._report, self._pacer.shortest_s)
 

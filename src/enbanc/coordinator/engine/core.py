@@ -57,6 +57,8 @@ COUNTERS = (
     "space_waits",
     "alarms",
 )
+_GAP_S = 1.0
+"""A session with shorter gaps is being written, although a twin may be reading its copy."""
 
 
 class Engine:
@@ -138,12 +140,21 @@ class Engine:
         """For each of those slots and each firm, whether the next token awaits its answer."""
         return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
 
+    def owed_for(self, seconds: float, slots: I64 | None = None) -> Flags:
+        """As `owed`, where the token was asked for at least so long before the last step. By default, all."""
+        rows = self._editor.forest.slots
+        slots = np.flatnonzero(rows["size"]) if slots is None else slots
+        old: Flags = self._editor.marks["asked_at"][rows["root"][slots]] <= self._now - seconds
+        return self.owed(slots) & old[:, None]
+
     def reading(self) -> dict[str, Reading]:
-        """The sessions whose long prompts some firm says that it has yet to read."""
+        """The sessions that wait while a firm reads their long texts, for the first time or after a loss."""
         texts, slots, found = self._dispatch.progress.texts(), self._editor.forest.slots, {}
         for name, entry in self.states[State.RUNNING].items() if texts else ():
-            if len(entry.tokens) == entry.prompt and (told := texts.get(int(slots[entry.slot]["handle"]))):
-                found[name] = Reading(min(told[0], entry.prompt), entry.prompt, math.ceil(told[1]) or None)
+            if told := texts.get(handle := int(slots[entry.slot]["handle"])):
+                size, readers = len(entry.tokens), self._dispatch.progress.readers(handle)
+                if size == entry.prompt or self.owed_for(_GAP_S, np.array([entry.slot]))[0, readers].any():
+                    found[name] = Reading(min(told[0], size), size, math.ceil(told[1]) or None)
         return found
 
     def use_drafter(self, drafter: Drafter | None) -> None:

@@ -195,6 +195,8 @@ class Downlink(Channel[FromWorker]):
         """For the bulk that it is sent. Pings are the marks."""
         self.publishers: dict[int, Publisher] = {}
         """By lane."""
+        self.working_at = 0.0
+        """When it last said that it was in a long pass."""
         self._links = links
         self._carriers: dict[int, Carrier] = {}
         self._linked: frozenset[int] = frozenset()
@@ -212,6 +214,7 @@ class Downlink(Channel[FromWorker]):
         match message:
             case ServerReport() if self.hello:
                 self._report = message
+                self.working_at = self.heard_at if message.in_long_pass else self.working_at
                 self.send(Echo(message.sent_at, self._cover() if message.asks_cover else None, time.time()))
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -16,7 +17,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store.tables.standing import Cap, ServerId
 from enbanc.wire.channel import encode
-from enbanc.wire.feed import SILENCE_S
+from enbanc.wire.feed import SILENCE_S, STANDING_S
 from enbanc.wire.frames import frame
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import Cover, Hello, Offer
@@ -33,6 +34,7 @@ class Line(Protocol):
     heard_at: float
     payload_at: float
     ponged_at: float
+    working_at: float
     publishers: dict[int, Publisher]
 
     def write(self, frames: bytes) -> None: ...
@@ -150,15 +152,14 @@ class Panel:
         return urgent
 
     def well_at(self, link: int) -> float:
-        """When a server last showed that it works: by answering, or by beating while it owed nothing."""
+        """When a server was last seen to work: by answering, in a long pass, or by beating out of debt."""
         seat = self.seats[link]
         owed_since = self.engine.owed_since(link)
         if owed_since is None:
             seat.proven, seat.waits.since = True, None
             return seat.line.heard_at
-        if not seat.proven:
-            return seat.line.payload_at
-        return min(seat.line.heard_at, max(owed_since, seat.line.payload_at))
+        worked_at = max(seat.line.payload_at, seat.line.working_at)
+        return min(seat.line.heard_at, max(owed_since, worked_at)) if seat.proven else worked_at
 
     def roll_call(
         self, now: float, well_at: Mapping[str, float] | None = None
@@ -174,6 +175,9 @@ class Panel:
         twins = {each: seat for each, seat in self.seats.items() if seat.firm == self.seats[link].firm}
         silent = [seat.number for each, seat in twins.items() if now - self.well_at(each) >= SILENCE_S]
         return self.engine.cover(link, silent)
+
+    def standing(self) -> Counter[str]:
+        return Counter(dict(zip(self.firms, self.engine.owed_for(STANDING_S).sum(0).tolist(), strict=True)))
 
     def unseated(self) -> set[str]:
         return set(self.firms) - {self.firms[seat.firm] for seat in self.seats.values()}

@@ -18,6 +18,10 @@ class Progress:
         else:
             self._told.pop(link, None)
 
+    def readers(self, handle: int) -> list[int]:
+        """The firms at which a server has yet to read that text."""
+        return [firm for firm, unread in self._told.values() if handle in unread]
+
     def texts(self) -> dict[int, tuple[int, float]]:
         """By handle, the least that a firm has read and the longest wait. A firm is as far as its best."""
         firms: dict[tuple[int, int], tuple[int, float]] = {}

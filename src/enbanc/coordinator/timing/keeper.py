@@ -2,13 +2,14 @@
 
 import random
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import NoReturn
 
 import numpy as np
 import structlog
 
 from enbanc.coordinator.audience import Audience
+from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.firms.links import Links
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.sessions import OwnedSessions
@@ -40,13 +41,14 @@ class Timekeeper:
         links: Links,
         audience: Audience,
         sessions: OwnedSessions,
-        drafter_is_late: Callable[[float], bool],
+        drafters: DrafterFolder | None,
+        second_drafters: DrafterFolder | None,
     ) -> None:
         self.spent = Spent()
         self.writing: tuple[float, list[Append]] | None = None
         """The commit that is under way, and since when."""
         self._store, self._links, self._audience, self._sessions = store, links, audience, sessions
-        self._drafter_is_late = drafter_is_late
+        self._drafters, self._second_drafters = drafters, second_drafters
         self._unsaved: list[Addition] = []
         self._sampled_at = self._woke_at = time.monotonic()
 
@@ -56,7 +58,11 @@ class Timekeeper:
             period_s = _SAMPLE_S * (1 + min(len(self._sessions.held) / _MANY, 1))
             late_s, saturated = await nap(period_s * (0.5 + random.random()))
             now = time.monotonic()
-            rounds = Cause.DRAFTER if self._drafter_is_late(now) else Cause.ROUNDS
+            rounds = (
+                Cause.DRAFTER if self._drafters and self._drafters.is_late(now - late_s) else Cause.ROUNDS
+            )
+            if self._second_drafters and self._second_drafters.is_late(now - late_s):
+                self.spent.second_drafter += now - late_s - self._sampled_at
             self._sample(now, late_s, Cause.COORDINATOR if saturated else rounds)
             self._sampled_at = now
 

@@ -1,13 +1,13 @@
 """Which parts are slow. It goes by what sessions have lately waited for, as their own accounts do."""
 
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import asdict
 
 from enbanc.domain.health import Limit, Pace, Slow
-from enbanc.wire.feed import Status
+from enbanc.wire.feed import STANDING_S, Status
 
 EVERY_S, KEEP = 1.0, 6
 """How often a gateway keeps the coordinators' statuses for `Recent`, and how many."""
@@ -19,6 +19,7 @@ _SLOWER, _LEAST_EXCESS_S = 1.25, 0.02
 """A server's usual answer is slow if it takes this multiple of the others' median, and this much longer."""
 _SLOWER_THAN_TWINS = 3
 _FEWEST_SAMPLES = 3
+_READING_SHARE = 0.1
 _WRITING = "rounds", "drafter", "coordinator", "store"
 """With the waits for firms. A prompt that is being read, or that waits for its turn, blames nobody."""
 _LIMITS: dict[Limit, str] = {
@@ -41,6 +42,11 @@ class Recent:
         self.gateways: _Sums = defaultdict(float)
         """These two are shares of the time, at the coordinator with the worst view."""
         self.delays: defaultdict[tuple[str, int], _Sums] = defaultdict(lambda: defaultdict(float))
+        self.second_drafters: dict[str, float] = {}
+        """By coordinator, the share of the time for which it was late."""
+        self.standing = Counter[str]()
+        self.reading: set[str] = set()
+        """The firms that have been reading long texts, or short ones for much of the time."""
         for last in moments[-1]:
             own = [each for moment in moments for each in moment if each.coordinator == last.coordinator]
             first = next(each for each in own if each.spent.seconds <= last.spent.seconds)  # or it restarted
@@ -60,9 +66,17 @@ class Recent:
         ):
             for part, seconds in _growth(*ends):
                 shares[part] = max(shares[part], min(seconds / (after.seconds - before.seconds), 1))
-        earlier = {(each.firm, each.server): each.delays for each in first.servers}
+        span_s = after.seconds - before.seconds
+        self.second_drafters[name] = (after.second_drafter - before.second_drafter) / span_s
+        silent = {firm for firms in last.silent.values() for firm in firms}
+        self.standing.update({firm: count for firm, count in last.standing.items() if firm not in silent})
+        earlier = {(each.firm, each.server): each for each in first.servers}
         for server in last.servers:
-            delays = earlier.get((server.firm, server.server))
+            then = earlier.get((server.firm, server.server))
+            read_s = (server.read - then.read) * server.token_s if then else span_s
+            if read_s >= _READING_SHARE * span_s or (then and server.read_apart > then.read_apart):
+                self.reading.add(server.firm)
+            delays = then.delays if then else None
             start = asdict(delays) if delays and delays.samples <= server.delays.samples else {}
             for part, amount in _growth(start, asdict(server.delays)):
                 self.delays[server.firm, server.server][part] += amount
@@ -86,7 +100,12 @@ def pace(recent: Recent, firms: Collection[str]) -> Pace | None:
 
 
 def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
-    """All but the firm that sets the pace."""
+    """All that `pace` does not say."""
+    for firm, count in sorted(recent.standing.items()):
+        if firm not in recent.reading:
+            sessions = "1 session has" if count == 1 else f"{count:,} sessions have"
+            waits = f"{sessions} waited over {STANDING_S:g} s for {firm}"
+            yield Slow("firm", firm, f"{waits}, although it is connected and is not busy reading prompts.")
     awaited = list(_holding_up(recent, firms))
     for each in awaited[1:]:
         yield Slow("firm", each.firm, f"{each.firm} is slow too, limited by {each.limit}. {each.detail}")
@@ -99,6 +118,9 @@ def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
         if (share := _share(causes["drafter"], causes["drafter"] + causes["rounds"])) >= _SHARE:
             detail = f"The drafter of {name} is slow or stopped: {share:.0%} of rounds lacked its guesses."
             yield Slow("drafter", name, detail)
+        if (share := recent.second_drafters[name]) >= _SHARE:
+            detail = f"The second drafter of {name} was slow or stopped {share:.0%} of the time."
+            yield Slow("second_drafter", name, detail)
     for name, share in sorted(recent.gateways.items()):
         if share >= _SHARE:
             yield Slow("gateway", name, f"{name} was unresponsive or fully busy {share:.0%} of the time.")
