@@ -113,3 +113,8 @@ def test_sessions_that_stand_are_put_to_a_firm_unless_it_is_reading(
 
     said = [each.detail.partition(",")[0] for each in judged(at)[1]]
     assert said == ["19 sessions have waited over 5 s for b"] * is_named
+
+
+def test_a_firm_that_reads_a_contract_again_is_not_said_to_stall() -> None:
+    found, _ = judged(lambda n: moment(n, [server("a"), server("b", read_apart=n)], {"b": 0.9}))
+    assert found and (found.firm, found.limit) == ("b", "compute")

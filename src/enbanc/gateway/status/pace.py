@@ -46,7 +46,7 @@ class Recent:
         """By coordinator, the share of the time for which it was late."""
         self.standing = Counter[str]()
         self.reading: set[str] = set()
-        """The firms that have been reading long texts, or short ones for much of the time."""
+        """The firms that have a new server, or read long texts, or short ones for much of the time."""
         for last in moments[-1]:
             own = [each for moment in moments for each in moment if each.coordinator == last.coordinator]
             first = next(each for each in own if each.spent.seconds <= last.spent.seconds)  # or it restarted
@@ -156,6 +156,8 @@ def _limit(recent: Recent, firm: str) -> tuple[Limit, str]:
     for server in steady:
         if 2 * recent.delays[server]["behind"] >= recent.delays[server]["samples"]:
             return "compute", f"{_name(server)} has more work than fits into its passes."
+    if firm in recent.reading:
+        return "compute", "Its servers are reading sessions' texts."
     return "stalls", "Some of its answers come late, or never."
 
 
