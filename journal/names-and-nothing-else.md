@@ -68,12 +68,36 @@ The first 300 instructions fell to 287 intact, and the held-out contracts' needl
 so 94 is the figure for verbs that nobody foresaw. The first tester's fresh 100 were dropped, as they had now been tuned on.
 
 The second grid showed whole names passing for defined terms, in 46 lines: "Silver Birches pays rent", "the Liability of Boots". A defined term now needs its article.
-The 12 that remain have one: "the Legal Services of Zentara lease" has the very shape of "the Trade Secrets of Zentara", and the firms read its common words.
+The 12 that remained, until [a later rule](#whose-defined-term), have one: "the Legal Services of Zentara lease" has the very shape of "the Trade Secrets of Zentara", and the firms read its common words.
 Companies in lower case with a legal form are now found. People in lower case mostly are not, as at e57d2b1.
 
 Three firms then served SmolLM2-135M-Instruct, since the stand-ins wrote no placeholder in 80 drafts. In 20 drafts, 12 of them with names, the stream equalled
 the stored text and no stop was doubled. Six had made-up placeholders, which were all listed. The 20 drafts that e57d2b1 had stored read the same.
 A preview of 3,600 and 36,000 characters, about 1,000 and 10,000 tokens, took 1.1 and 9.4 s against e57d2b1's 1.2 and 9.8: medians of five, on 32 cores at a load of 33 to 50.
+
+## Whose defined term
+
+Those 12 leaks were still there at 36f2b4c. All came from one guess: that contract words before "of" and any unusual word are a defined term.
+I tried three rules on the second grid and the 300 tuning instructions, of which 286 were intact before. Each removed all 12.
+
+| The words before "of" stay readable | Intact, of 300 | Verdict |
+| --- | --- | --- |
+| Only before a company with a legal form | 285 | It hid the term in "the Key Personnel of Sagamore Consulting Group" |
+| Unless they end in a word such as Services or Systems | 286 | It fits the grid's two names, and not the kind |
+| **Only before a whole name: one with a legal form, or a word such as Group** | 286 | Chosen |
+
+Only the chosen rule was scored on the held-back half, once, with its failures unseen. Six new names of that shape, in the same 15 sentences, made a third grid.
+A leak here is any passage in which a word of a name is readable.
+
+| Rules | Leaks of 525 (new) | Of 1,050 (new) | Of 90 (new) | Held back: intact, of 100 | Names whole, of 142 |
+| --- | --- | --- | --- | --- | --- |
+| e57d2b1 | 91 | 88 | 11 | 69, from above | 140 |
+| 36f2b4c | 103 (12) | 28 (0) | 43 (32) | 95 | 141 |
+| Chosen | 91 (0) | 28 (0) | 11 (0) | 95 | 141 |
+
+The contract passages' names and needless words did not change. The price is that the model again decides before a bare name: of 20 lines such as "Protect the Trade Secrets of Quillon",
+2 now lose words to the placeholder, against none. Only detection changed, so stored masks and rule 2 read as before.
+The 91 that both versions leak are names of ordinary words with no legal form, such as "the Shell lease". The manual now says so.
 
 ## One number
 

@@ -104,6 +104,9 @@ async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> N
         ("The Friends of Highgate Cemetery agree.", "The [Party 1] agree."),
         ("Grant Jane Roe an option. Mark Price to sign.", "Grant [Person 1] an option. [Person 2] to sign."),
         ("Keep the Trade Secrets of Quillon Ltd safe", "Keep the Trade Secrets of [Party 1] safe"),
+        ("Keep the Trade Secrets of Quillon Group safe", "Keep the Trade Secrets of [Party 1] safe"),
+        ("Amend the Legal Services of Kentland lease.", "Amend the [Party 1] lease."),
+        ("Make it binding on the Business Network of Zentara.", "Make it binding on the [Party 1]."),
         (
             "Ask Lorimer Bank plc to pay Zentara plc 30 days later",
             "Ask [Party 1] to pay [Party 2] 30 days later",

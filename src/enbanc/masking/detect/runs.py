@@ -37,6 +37,7 @@ PARTICLE = (
 _LINK = re.compile(rf"[ '-]| ?[&+] ?|[sS]' | (?:{PARTICLE} ){{1,2}}| (?:al|el|d|l)['-]")
 _JOINER = re.compile(r"(?i) (?:and|of|for)(?: the)? ")
 _FORM_AHEAD = re.compile(rf"(?: (?:of )?[A-Z]\w+){{0,2}},? {_FORM}")
+_BODY_AHEAD = re.compile(rf"(?: [A-Z]\w+){{0,2}} (?=[A-Z])(?i:{'|'.join(sorted(BODIES))})\b")
 _SHORT_WORDS = re.compile(r"(?: [a-z]{1,4}){1,2} ")
 _YEAR = re.compile(r" (?:19|20)\d\d ")
 _DAY = re.compile(r"\d(?:st|nd|rd|th)?(?: day of| of)? \Z")
@@ -133,7 +134,10 @@ def _is_linked(reading: Reading, run: Run, word: Word) -> bool:
 
 
 def _is_defined_term(reading: Reading, run: Run, owner: Word) -> bool:
-    """Such as the Trade Secrets of Acme. The model takes all of that for one name."""
+    """Such as the Trade Secrets of Acme Ltd, or of Acme Group. The model takes all of that for one name.
+
+    The owner must be a whole name by itself, since the Legal Services of Acme may indeed be one.
+    """
     if run[-1].text.lower() in _NAMED_AFTER:
         return False
     text, is_term = reading.flat, all(is_generic(word.text) for word in run)
@@ -141,4 +145,5 @@ def _is_defined_term(reading: Reading, run: Run, owner: Word) -> bool:
         return False
     if _FORM_AHEAD.match(text, owner.end) and not (reading.is_place(owner) and FORMS.match(text, owner.end)):
         return all(is_common(word.text) for word in run)
-    return is_term and not (is_generic(owner.text) or reading.is_place(owner))
+    is_whole = bool(_BODY_AHEAD.match(text, owner.end))
+    return is_term and is_whole and not (is_generic(owner.text) or reading.is_place(owner))
