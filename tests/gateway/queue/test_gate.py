@@ -2,7 +2,8 @@ import statistics
 
 import pytest
 
-from enbanc.store.tables.queue import Tier
+from enbanc.gateway.queue.forecast import Reader
+from enbanc.store.tables.queue import Open, Tier
 from tests.gateway.queue.model import Model
 
 CLUSTERS = {
@@ -72,6 +73,34 @@ def test_the_longest_prompt_starts_in_its_turn_and_waits_are_as_promised() -> No
     assert long.promised_s > 30
     for job in long, short:
         assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
+
+
+def test_cheaper_texts_pass_contracts_that_wait_to_be_read_and_those_keep_their_order() -> None:
+    gate, readers = Model().gate, [Reader("f", 0, 0, 1e-4)]
+
+    def session(number: int, warm: int, unread: int, owner: str | None = None) -> Open:
+        return Open(f"s{number}", "r", f"u{number}", f"f{number}", 0, warm, unread, None, number, owner)
+
+    def started(now: float, running: list[Open]) -> list[int]:
+        return [each.number for each in gate.review(now, running, readers, (), lambda _: True).start]
+
+    reading = [session(number, 0, 45_000, "c") for number in range(1, 5)]
+    waiting = [session(5, 0, 90_000), session(6, 0, 30_000), session(7, 9000, 30), session(8, 0, 8000)]
+    gate.waiters.renew(0, waiting, to_the_end=True)
+    assert started(0, reading) == [7, 8]
+    assert gate.prospect(session(9, 9000, 30)) is None
+    assert gate.prospect(session(9, 0, 30_000)).place == 3
+    assert started(0.25, [*reading[1:], session(7, 9000, 30, "c")]) == [5]
+
+
+def test_shorter_contracts_that_never_stop_coming_do_not_starve_the_longest() -> None:
+    model, longest = Model(), None
+    for second in range(300):
+        model.submit(prompt=round(4096 * 16 ** model.random.random()))
+        longest = model.submit(prompt=128_000) if second == 40 else longest
+        model.run(1, 1)
+    assert longest.promised_s > 10
+    assert longest.began - longest.came < 4 * longest.promised_s
 
 
 def test_bulk_work_fills_an_idle_cluster_and_gives_way_to_one_lawyer_at_the_next_review() -> None:

@@ -20,7 +20,7 @@ def lined_up(waiting: list[Open], running: list[Open]) -> tuple[Line, list[Open]
     waiters = Waiters()
     waiters.renew(0, waiting, to_the_end=True)
     line = waiters.line(running, (), ["r"], bulk=False)
-    return line, [waiters.sessions[number] for number in line]
+    return line, [waiters.sessions[number] for number in line.numbers()]
 
 
 def test_firms_take_turns_and_so_do_each_firms_users() -> None:
@@ -57,7 +57,7 @@ def test_a_page_replaces_only_its_own_range() -> None:
     waiters.renew(0, all_[::2], to_the_end=True)
     waiters.renew(all_[0].number, [all_[3], all_[5]], to_the_end=False)
     waiters.discard([all_[6], all_[7]])
-    assert list(waiters.line([], (), ["r"], bulk=False)) == [all_[at].number for at in (0, 3, 5, 8)]
+    assert list(waiters.line([], (), ["r"], bulk=False).numbers()) == [all_[at].number for at in (0, 3, 5, 8)]
 
 
 def test_fifty_thousand_waiters_take_under_a_kilobyte_each() -> None:

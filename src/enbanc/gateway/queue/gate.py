@@ -6,7 +6,7 @@ the whole cluster while no lawyer writes, a sliver while any does, and nothing w
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -23,7 +23,7 @@ _MOST_OWN = 0.1
 _LONG = int(Tuning().long_text)
 """So much is read in turns with the writing, however much waits. It shows only in the measured output."""
 _LONG_BACKLOG_S = 15.0
-"""Another starts only while the slowest firm could read the rest of those in this time."""
+"""Another starts only while the slowest firm could read the rest of those in this time: see `_longest`."""
 _MOST_STARTS = 64
 """In one review. Opening a session holds up its coordinator's others."""
 _QUIET_S = 3.0
@@ -78,13 +78,16 @@ class _Band:
     prompts: int = 0
     """What the firms have yet to read of them, and that with what they have read."""
     long_unread: int = 0
-    """The long prompts, which those leave out."""
+    long_reads: int = 0
+    """The tokens of the long prompts, which those leave out, and how many prompts that is."""
     writing: int = 0
     """How many of them have had a token."""
     started: int = 0
     """How many of the line have been told to start."""
     newcomers: Counter[str] = field(default_factory=Counter)
     """By user, those that wait and are too new to be in the line."""
+    contended: bool = False
+    """Whether any waits for a free place, and not just for long prompts to be read."""
 
     @property
     def waiting(self) -> int:
@@ -95,6 +98,7 @@ class _Band:
         short = _short(session)
         self.unread += short * (not session.count)
         self.long_unread += (session.unread - short) * (not session.count)
+        self.long_reads += session.unread >= _LONG and not session.count
         self.prompts += short
         self.writing += session.count > 0
 
@@ -137,7 +141,8 @@ class Gate:
     def prospect(self, session: Open) -> Position | None:
         """Where a new session would wait, or None if it could start."""
         band = self._band(session)
-        if not (band.waiting or self._lawyers.waiting) and self._fits(band, session):
+        behind = band.contended or (band is self._bulk and self._lawyers.waiting)
+        if not behind and session.unread < self._longest(band) and self._fits(band, session):
             return None
         ahead = band.line.ahead_of_new(session)[0]
         fresh = band.newcomers.total() if ahead == len(band.line) else band.newcomers[session.user]
@@ -168,10 +173,12 @@ class Gate:
 
     def add(self, session: Open) -> None:
         """Count a new session until the next review."""
+        band = self._band(session)
         if session.owner is None:
-            self._band(session).newcomers[session.user] += 1
+            band.newcomers[session.user] += 1
+            band.contended |= session.unread < self._longest(band)
         else:
-            self._band(session).add(session)
+            band.add(session)
             self._owned += 1
 
     @property
@@ -273,16 +280,36 @@ class Gate:
 
     def _call(self, band: _Band) -> list[Open]:
         start: list[Open] = []
-        for number in band.line:
+        newcomers_contend, band.contended = band.contended, True
+        for number in self._turns(band):
             if len(start) == _MOST_STARTS or not self._fits(band, session := self.waiters.sessions[number]):
                 break
             start.append(session)
             band.add(session)
             self._owned += 1
+        else:
+            band.contended = newcomers_contend
         band.started = len(start)
         self._before.update((each.id, each) for each in start)
         self.waiters.discard(start)
         return start
+
+    def _turns(self, band: _Band) -> Iterator[int]:
+        """The line, without those that are too long to start when their turn comes."""
+        for number in band.line.numbers(self._longest(band)):
+            if self.waiters.sessions[number].unread < self._longest(band):
+                yield number
+
+    def _longest(self, band: _Band) -> float:
+        """Only a session with less than this to read may start, and it passes those that have more.
+
+        While the backlog is full, that is half the mean of the prompts in it, since servers read the shortest
+        first. So their lengths halve until only short ones pass, and the longest prompt's wait has a bound.
+        """
+        is_limited = self._config.speed_floor and len(band.running) >= LEAST_SESSIONS
+        if is_limited and band.long_unread * self._forecast.token_s > _LONG_BACKLOG_S:
+            return max(_LONG, band.long_unread / band.long_reads / 2)
+        return math.inf
 
     def _fits(self, band: _Band, session: Open) -> bool:
         forecast, sessions = self._forecast, len(band.running)
@@ -293,10 +320,8 @@ class Gate:
             return sessions < self._bulk_places() and debt < forecast.tokens_in(self._tuning.bulk_share)
         if sessions < LEAST_SESSIONS or not self._config.speed_floor:
             return True
-        if session.unread >= _LONG and band.long_unread * forecast.token_s > _LONG_BACKLOG_S:
-            return False
         aim = forecast.aim * (
-            self._tuning.bulk_speed if band is self._bulk else 1 if band.waiting else _LENIENCE
+            self._tuning.bulk_speed if band is self._bulk else 1 if band.contended else _LENIENCE
         )
         if self._is_crowd:
             reading = band.prompts * forecast.token_s * aim / forecast.length

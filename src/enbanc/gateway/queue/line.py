@@ -8,6 +8,7 @@ A text that is still warm passes cold ones, since after a long wait it would hav
 only while warm ones have under two thirds of the firm's sessions.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import numpy as np
@@ -69,9 +70,9 @@ class Line:
     def __len__(self) -> int:
         return len(self._ids)
 
-    def __iter__(self) -> Iterator[int]:
-        """The sessions' numbers."""
-        return map(int, self._columns[_NUMBER])
+    def numbers(self, unread: float = math.inf) -> Iterator[int]:
+        """Of those with less than that to read."""
+        return map(int, self._columns[_NUMBER, self._columns[_UNREAD] < unread])
 
     def unread(self, count: int) -> int:
         """Of the first so many together."""
