@@ -50,8 +50,8 @@ class Model:
         row = self.gate.classed(
             Open(f"s{number}", "r", user or f"u{number}", firm, tier, 0, prompt, None, number)
         )
-        position = self.gate.prospect(row)
-        self.gate.add(row := replace(row, owner=None if position else "c"))
+        position = self.gate.arrive(replace(row, owner="c"))
+        row = replace(row, owner=None if position else "c")
         length = length or self.random.randint(50, 550)
         self.open[row.id] = Job(row, length, self.now, position.wait_s if position else 0, prompt)
         return self.open[row.id]

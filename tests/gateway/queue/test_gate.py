@@ -75,6 +75,16 @@ def test_the_longest_prompt_starts_in_its_turn_and_waits_are_as_promised() -> No
         assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
 
 
+@pytest.mark.parametrize("arrivals_s", [5, 7])
+def test_a_user_with_many_sessions_is_told_of_those_who_will_pass_her(arrivals_s: int) -> None:
+    model = Model()
+    model.run(80, arrivals_s)
+    hers = [model.submit("busy") for _ in range(50)]
+    model.run(320, arrivals_s)
+    for job in hers[20], hers[-1]:
+        assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
+
+
 def test_cheaper_texts_pass_contracts_that_wait_to_be_read_and_those_keep_their_order() -> None:
     gate, readers = Model().gate, [Reader("f", 0, 0, 1e-4)]
 

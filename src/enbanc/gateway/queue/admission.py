@@ -80,10 +80,9 @@ class Admission:
         session = self.gate.classed(session)
         if refusal := self._refusal(session):
             raise refusal
-        if position := self.gate.prospect(session):
+        if position := self.gate.arrive(session):
             session = replace(session, owner=None)
         self._newcomers[session.id] = newcomer = _Newcomer(session, position)
-        self.gate.add(session)
         if position or self.gate.crowded:
             self._hurry.set()
         try:

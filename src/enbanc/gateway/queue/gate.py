@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.queue.forecast import LEAST_SESSIONS, Forecast, Reader
-from enbanc.gateway.queue.line import Line, Waiters
+from enbanc.gateway.queue.line import Line, Turn, Waiters
+from enbanc.gateway.queue.overtaking import Overtaking
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 
@@ -43,7 +44,6 @@ class Position(NamedTuple):
     place: int
     """Counted from 1."""
     wait_s: float
-    """If nobody with an earlier turn comes."""
     bulk: bool
 
 
@@ -113,6 +113,7 @@ class Gate:
         self._bulk_debt = 0.0
         """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
         self._before: dict[str, Open] = {}
+        self._overtaking = Overtaking()
         self._flooders: set[str] = set()
         self._arrivals = deque[str](maxlen=_ARRIVALS)
         self._now = self._lawyer_at = self._idle_at = -math.inf
@@ -135,11 +136,11 @@ class Gate:
     def position(self, session: str) -> Position | None:
         for band in self._lawyers, self._bulk:
             if (ahead := band.line.ahead_of(session)) is not None:
-                return self._position(band, ahead)
+                return self._overtaken(self._position(band, ahead), band.line.turn_at(ahead))
         return None
 
     def prospect(self, session: Open) -> Position | None:
-        """Where a new session would wait, or None if it could start."""
+        """Where a new session would wait, and how long if nobody else came. None if it could start."""
         band = self._band(session)
         behind = band.contended or (band is self._bulk and self._lawyers.waiting)
         if not behind and session.unread < self._longest(band) and self._fits(band, session):
@@ -147,6 +148,15 @@ class Gate:
         ahead = band.line.ahead_of_new(session)[0]
         fresh = band.newcomers.total() if ahead == len(band.line) else band.newcomers[session.user]
         return self._position(band, ahead, fresh)
+
+    def arrive(self, session: Open) -> Position | None:
+        """Count a new session until the next review. None if it may start."""
+        position, band = self.prospect(session), self._band(session)
+        turn = band.line.next_turn(session, band.newcomers[session.user])
+        if band is self._lawyers and session.is_cold:  # `Line.sessions` expects the warm ones.
+            self._overtaking.note(turn, self._now)
+        self._add(replace(session, owner=None) if position else session)
+        return position and self._overtaken(position, turn)
 
     def company(self, session: Open) -> tuple[int, int]:
         """How many wait in a new session's band: its user's own, and all."""
@@ -171,8 +181,7 @@ class Gate:
         self._flooders.add(user)
         return replace(session, tier=Tier.FLOOD)
 
-    def add(self, session: Open) -> None:
-        """Count a new session until the next review."""
+    def _add(self, session: Open) -> None:
         band = self._band(session)
         if session.owner is None:
             band.newcomers[session.user] += 1
@@ -209,7 +218,7 @@ class Gate:
             if session.id in resting:
                 self._band(session).resting.append(session)
             else:
-                self.add(session)
+                self._add(session)
         for band in self._lawyers, self._bulk:
             turns = band.running + band.resting
             band.line = self.waiters.line(turns, self._flooders, served, bulk=band is self._bulk)
@@ -331,6 +340,15 @@ class Gate:
         return (band.writing + lasting * (sessions + 1 - band.writing)) * aim <= forecast.output * (
             1 - reading
         )
+
+    def _overtaken(self, position: Position, turn: Turn) -> Position:
+        """If others go on coming as they have. She gets what they leave, and at least her share."""
+        if position.bulk or not (rate := self._overtaking.rate(turn, self._now)):
+            return position
+        left = max(1 - rate * position.wait_s / position.place, 1e-9)
+        rounds, forecast = self._lawyers.line.rounds(turn), self._forecast
+        worst_s = position.wait_s + rounds * forecast.length / (forecast.speed or math.inf)
+        return position._replace(wait_s=min(position.wait_s / left, worst_s))
 
     def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
         """Behind so many of the band's line, and so many newcomers."""

@@ -9,7 +9,9 @@ only while warm ones have under two thirds of the firm's sessions.
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -45,13 +47,24 @@ def _turns(groups: I64, running: I64, order: I64) -> I64:
     return own
 
 
+class Turn(NamedTuple):
+    user: int
+    firm: int
+    """These are hashes."""
+    own: int
+    """How many of her sessions run or wait before this one."""
+
+
 class Line:
     """Those who wait in one band, in the order in which they would start if nobody else came."""
 
     def __init__(self, table: I64, running: Sequence[Open]) -> None:
         """`table` is in order of arrival."""
-        running = running if len(table) else ()
         self._users, self._firms = _hashes(x.user for x in running), _hashes(x.firm for x in running)
+        self._running = Counter[int](self._users.tolist())
+        self._users_of = Counter[int](
+            dict(zip(self._users.tolist(), self._firms.tolist(), strict=True)).values()
+        )
         cold, running_cold = table[:, _COLD], np.array([x.is_cold for x in running], np.int64)
         turns = _turns(table[:, _FIRM] ^ cold, self._firms ^ running_cold, np.arange(len(table)))
         order = np.argsort(np.where(cold, _WARM_PER_COLD * turns, turns), kind="stable")
@@ -86,6 +99,23 @@ class Line:
         at = np.searchsorted(self._ids, key := hash(session))
         return int(self._by_id[at]) if at < len(self) and self._ids[at] == key else None
 
+    def turn_at(self, ahead: int) -> Turn:
+        """Of the one behind so many."""
+        return Turn(
+            int(self._columns[_USER, ahead]), int(self._columns[_FIRM, ahead]), int(self._user_turns[ahead])
+        )
+
+    def next_turn(self, session: Open, newcomers: int) -> Turn:
+        """Of a new session, whose user has so many others that are not in the line yet."""
+        user = hash(session.user)
+        return Turn(user, hash(session.firm), self._running[user] + self.ahead_of_new(session)[1] + newcomers)
+
+    def rounds(self, turn: Turn) -> float:
+        """How many sessions must follow each other before it, if its user has only her share of the places."""
+        users = self._users_of[turn.firm] + (turn.user not in self._running)
+        places = len(self._users) / max(len(self._users_of) * users, 1)
+        return (turn.own - self._running[turn.user] + 1) / max(places, 1)
+
     def ahead_of_new(self, session: Open) -> tuple[int, int]:
         """How many a new session would wait behind, and how many of all are its user's."""
         if not len(self):
@@ -93,7 +123,7 @@ class Line:
         user, firm, cold = key = hash(session.user), hash(session.firm), session.is_cold
         if key not in self._lookups:
             own = int(np.count_nonzero(self._columns[_USER] == user))
-            turn = own + np.count_nonzero(self._users == user)
+            turn = own + self._running[user]
             before = self._user_turns < turn + (self._columns[_COLD] <= cold)
             turn = np.count_nonzero(before & (self._columns[_FIRM] == firm)) + np.count_nonzero(
                 self._firms == firm
