@@ -87,16 +87,17 @@ def bearer(request: web.Request) -> str:
     return key.strip()
 
 
-async def caller(request: web.Request, *, light: bool = False) -> User:
+async def caller(request: web.Request, *, light: bool = False, follows: bool = False) -> User:
     """Whose key the request carries, once it is her turn. The store is asked every time.
 
     A route is `light` if it does little and holds little unless its body is large.
+    One that only `follows` a session does not wait behind those that start one.
     """
     light &= not request.body_exists or (request.content_length or MAX_BODY) <= _LIGHT_BODY
     user = await _authenticate(request)
     if not user.admin:
         async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
-            await visit().begin(user.id, light=light)
+            await visit().begin(user.id, light=light, follows=follows)
     await _check_again(request, arrived=False)
     request[CALLER] = user
     return user

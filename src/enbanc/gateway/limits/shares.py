@@ -18,7 +18,8 @@ TURNS = 8
 """One user's requests that may be worked on at once. Streaming and queueing for a place need no turn."""
 LIGHT_TURNS = 64
 """The same for light requests, which start or follow a session and mostly wait for the store. With 8, a store
-that answers in 0.1 s would hold up the busiest ordinary user."""
+that answers in 0.1 s would hold up the busiest ordinary user. Each kind has so many, or her sessions would
+write for nobody while their streams waited behind her starts."""
 MOST_WAITING_PER_USER, MOST_WAITING = 2048, 4096
 """Requests that wait for a turn. Each holds its connection's buffer, of up to 64 KB."""
 MOST_BYTES_PER_USER, MOST_BYTES = 32 << 20, 96 << 20
@@ -43,6 +44,7 @@ class _Share:
         self.waiting = 0
         self.held_bytes = 0
         self.turns, self.light_turns = asyncio.Semaphore(TURNS), asyncio.Semaphore(LIGHT_TURNS)
+        self.stream_turns = asyncio.Semaphore(LIGHT_TURNS)
         self.only_turn = asyncio.Lock()
         """In debt she gets one turn at a time, so that each is charged before the next begins."""
         self.paying = asyncio.Lock()
@@ -113,12 +115,13 @@ class Visit:
         self._has_only_turn = self._in_flood = False
         self._held_bytes = 0
 
-    async def begin(self, user: str, *, light: bool = False) -> None:
+    async def begin(self, user: str, *, light: bool = False, follows: bool = False) -> None:
         """Waits for a turn, which lasts until `step_aside` or the end of the request."""
         if self._turn_of:
             return
         shares, share = self._shares, self._shares.of(user)
-        self._share, turns = share, share.light_turns if light else share.turns
+        light_turns = share.stream_turns if follows else share.light_turns
+        self._share, turns = share, light_turns if light else share.turns
         full = share.waiting >= MOST_WAITING_PER_USER
         if full or (shares.waiting >= MOST_WAITING and turns.locked()):
             raise self._refusal(share, "requests", own=full)

@@ -103,7 +103,7 @@ async def show(request: web.Request) -> web.Response:
 
 @routes.get(f"{_SESSION}/stream", allow_head=False)
 async def stream(request: web.Request) -> web.StreamResponse:
-    gateway, user = request.app[GATEWAY], await caller(request, light=True)
+    gateway, user = request.app[GATEWAY], await caller(request, light=True, follows=True)
     after = whole_number("after", request.query.get("after", "0"))
     # A browser reconnects to its first URL, so the header is the later word.
     if last_event := request.headers.get("Last-Event-ID"):
