@@ -104,6 +104,28 @@ async def test_a_request_that_waits_for_its_turn_ends_when_its_key_is_revoked(
     await asyncio.gather(*searches)
 
 
+async def test_her_stream_does_not_wait_behind_her_submits(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    asked, answered = [], asyncio.Event()
+
+    async def slowly(*arguments: Any) -> Any:
+        asked.append(arguments)
+        await answered.wait()
+        return await draw_up(*arguments)
+
+    async def submit() -> str:
+        async with rig.user.request("POST", "/v1/sessions", data=b'{"prompt": "The"}') as response:
+            return (await response.json())["id"]
+
+    first, draw_up = await submit(), Drafts.draw_up
+    monkeypatch.setattr(Drafts, "draw_up", slowly)
+    submits = [asyncio.create_task(submit()) for _ in range(LIGHT_TURNS)]
+    await until(lambda: len(asked) == LIGHT_TURNS)
+    async with rig.user.request("GET", f"/v1/sessions/{first}/stream") as response:
+        assert response.status == 200
+    answered.set()
+    await asyncio.gather(*submits)
+
+
 @pytest.mark.parametrize(("padding", "at_once"), [(0, LIGHT_TURNS), (70_000, TURNS)])
 async def test_many_small_submits_may_be_under_way_at_once(
     rig: Rig, visits: list[Visit], monkeypatch: pytest.MonkeyPatch, padding: int, at_once: int

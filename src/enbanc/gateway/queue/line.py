@@ -2,7 +2,7 @@
 
 A free place goes to the firm that has the fewest sessions running, within it to the user who has the fewest,
 and among equals to the earliest. That needs no memory of past turns, so every gateway finds the same order
-from the store alone. A prompt's length plays no part, so a long one cannot starve.
+from the store alone. A prompt's length plays no part in it.
 
 A text that is still warm passes cold ones, since after a long wait it would have to be read again. It does so
 only while warm ones have under two thirds of the firm's sessions.
@@ -111,7 +111,7 @@ class Line:
         return Turn(user, hash(session.firm), self._running[user] + self.ahead_of_new(session)[1] + newcomers)
 
     def rounds(self, turn: Turn) -> float:
-        """How many sessions must follow each other before it, if its user has only her share of the places."""
+        """How many sessions' lengths it waits, if its user has only her share of the places."""
         users = self._users_of[turn.firm] + (turn.user not in self._running)
         places = len(self._users) / max(len(self._users_of) * users, 1)
         return (turn.own - self._running[turn.user] + 1) / max(places, 1)
@@ -123,8 +123,7 @@ class Line:
         user, firm, cold = key = hash(session.user), hash(session.firm), session.is_cold
         if key not in self._lookups:
             own = int(np.count_nonzero(self._columns[_USER] == user))
-            turn = own + self._running[user]
-            before = self._user_turns < turn + (self._columns[_COLD] <= cold)
+            before = self._user_turns < own + self._running[user] + (self._columns[_COLD] <= cold)
             turn = np.count_nonzero(before & (self._columns[_FIRM] == firm)) + np.count_nonzero(
                 self._firms == firm
             )
