@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import math
 import time
-from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
@@ -46,9 +45,9 @@ from enbanc.store.tables.timings import Preparation
 _LAST_WRITES_S = 2.0
 _TURN_S = 5.0
 """Bounded, or in an outage each request would wait out the patience of all those before it."""
-_AT_THE_DOOR, _OWN_AT_THE_DOOR = 16, 4
+_AT_THE_DOOR = 16
 """Requests that begin in two turns of the event loop. Starting is dear, and a crowd of starts in one turn
-would hold up every stream and cancellation. Only the second number may be one user's, so users take turns."""
+would hold up every stream and cancellation."""
 _Result = TypeVar("_Result")
 _Started = tuple[Session, bool]
 Ask = Callable[[bool], list[SessionRequest]]
@@ -105,7 +104,6 @@ class Intake:
         self._drafts = Drafts(store, catalog, self.limits)
         self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._door = asyncio.Semaphore(_AT_THE_DOOR)
-        self._own_doors = defaultdict[str, asyncio.Semaphore](partial(asyncio.Semaphore, _OWN_AT_THE_DOOR))
         self._errands: set[asyncio.Task[Any]] = set()
 
     async def start(self, asker: Asker, request: SessionRequest) -> _Started:
@@ -179,7 +177,7 @@ class Intake:
     async def _start_on(self, entry: Entry, asker: Asker, asked: list[SessionRequest]) -> list[_Started]:
         user, date, began = asker.user, today(), time.monotonic()
         self._admission.refuse_if_full(user, bulk=asked[0].service_tier == "flex")  # before any work
-        async with self._own_doors[user.id], self._door:
+        async with self._door:
             await asyncio.sleep(0)
         digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
         writes: dict[str, _Write] = {}
