@@ -93,6 +93,11 @@ class _Band:
     def waiting(self) -> int:
         return len(self.line) - self.started + self.newcomers.total()
 
+    @property
+    def lent(self) -> int:
+        """The places of long prompts that queue at the firms. Short ones may use them meanwhile."""
+        return max(self.long_reads - LEAST_SESSIONS, 0)
+
     def add(self, session: Open) -> None:
         self.running.append(session)
         short = _short(session)
@@ -314,9 +319,13 @@ class Gate:
 
         While the backlog is full, that is half the mean of the prompts in it, since servers read the shortest
         first. So their lengths halve until only short ones pass, and the longest prompt's wait has a bound.
+        So it has while places are lent, since no more long prompts start and those under way get read.
         """
-        is_limited = self._config.speed_floor and len(band.running) >= LEAST_SESSIONS
-        if is_limited and band.long_unread * self._forecast.token_s > _LONG_BACKLOG_S:
+        if not self._config.speed_floor or len(band.running) < LEAST_SESSIONS:
+            return math.inf
+        if band.lent and not self._has_place(band, len(band.running), 0):
+            return _LONG
+        if band.long_unread * self._forecast.token_s > _LONG_BACKLOG_S:
             return max(_LONG, band.long_unread / band.long_reads / 2)
         return math.inf
 
@@ -329,13 +338,18 @@ class Gate:
             return sessions < self._bulk_places() and debt < forecast.tokens_in(self._tuning.bulk_share)
         if sessions < LEAST_SESSIONS or not self._config.speed_floor:
             return True
+        return self._has_place(band, sessions - band.lent, _short(session))
+
+    def _has_place(self, band: _Band, sessions: int, unread: int) -> bool:
+        """Whether so many, and one more with that to read, would keep their speed."""
+        forecast = self._forecast
         aim = forecast.aim * (
             self._tuning.bulk_speed if band is self._bulk else 1 if band.contended else _LENIENCE
         )
         if self._is_crowd:
             reading = band.prompts * forecast.token_s * aim / forecast.length
         else:
-            reading = forecast.reading(band.unread + min(_short(session), forecast.tokens_in(_MOST_OWN)))
+            reading = forecast.reading(band.unread + min(unread, forecast.tokens_in(_MOST_OWN)))
         lasting = min(forecast.length / aim, 1)  # One that ends within a second takes only part of a place.
         return (band.writing + lasting * (sessions + 1 - band.writing)) * aim <= forecast.output * (
             1 - reading
