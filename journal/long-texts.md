@@ -68,7 +68,7 @@ Turns pay only where a writing pass is dear or the read is long, so among short 
 ## Where it stands
 
 [The table below](#three-runs-of-f51ccc8) has three runs of f51ccc8. An earlier one, with seed 1, a beat of 0.2 s and a busy host, was better: 9.1 / 18.1, a ratio of 6.4 and 12.8, a p99 of 2.06 s for a text sent before, and 1.07 times the fewest tokens.
-Between them, [a deadlock](contracts-fault-check.md) was mended by letting an overdue read take writers' room. I suspect that, and did not measure it alone.
+Between them, [a deadlock](contracts-fault-check.md) was mended by letting an overdue read take writers' room. I suspected that, but [it costs little](passing-contracts.md) in simulation.
 
 The aim was 13 tokens/s for the slowest 1% with a ratio of 3. The slowest are drafts of 40 to 110 tokens that meet a stall, and get 0.5 to 0.6 of the median, so the median would have to be 22.
 The lanes would then make 6.2 requests a second, and a turn could last 0.19 s. In servers, of which a firm has four:
