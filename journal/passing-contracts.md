@@ -12,7 +12,8 @@ The cluster's figures are single runs of `bench contracts --conditions long-cont
 I took the backlog of 15 s for the cause, and **letting cheap work pass it gained nothing**. The kill also paused one session for 14.5 s, against 2.8 s before, which I did not explain.
 
 The sum points elsewhere. At 1,270 tokens/s and an aim of 13, the gate has 97 places, and about 80 sessions write. It also gave a place to each contract that waits at the firms, often for a minute.
-So short prompts may now use those places, and no long prompt starts while they need them. Those under way then get read, so a long prompt's wait keeps a bound. That step was not run with 24 firms.
+So short prompts may now use those places, and no long prompt starts while they need them. Those under way then get read, so a long prompt's wait keeps a bound.
+With three firms and seed 2, at a load of up to 109 on 32 cores, that gave 4.3 s, 30 and 8.9, and 116 queued. It has no like run to compare with, and still misses every floor.
 
 ## The deadlock's mend costs little
 

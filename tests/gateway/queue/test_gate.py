@@ -105,7 +105,7 @@ def test_cheaper_texts_pass_contracts_that_wait_to_be_read_and_those_keep_their_
 
 def test_a_text_sent_before_takes_a_place_that_an_unread_contract_does_not_need_yet() -> None:
     gate, readers = Model().gate, [Reader("f", 0, 0, 1e-4)]
-    rows = [Open(f"s{n}", "r", f"u{n}", f"f{n}", 0, 0, 4500, None, n, "c", int(n > 30)) for n in range(170)]
+    rows = [Open(f"s{n}", "r", f"u{n}", f"f{n}", 0, 0, 4500, None, n, "c", int(n > 30)) for n in range(190)]
     new, again = (Open(f"s{n}", "r", "u", "f", 0, n - 200, 9230 - n, None, n) for n in (200, 9200))
     gate.waiters.renew(0, [new], to_the_end=True)
     assert not gate.review(0, rows, readers, (), lambda _: True).start
