@@ -43,13 +43,14 @@ Her first few are now told too much: 18 s for a wait of 1. Refusals still go by 
 
 ## Ten times capacity
 
-`bench overload --capacity 14 --seed 1`, as shares of the best step. All hosts were busy.
+`bench overload --capacity 14 --seed 1`, as shares of the best step. All hosts but the last were busy.
 
 | | 1.5 times | 3 | 10 | Failed | Refused |
 | --- | --- | --- | --- | --- | --- |
 | 24 firms at 7d8a98d, starved by 1,110 s | 99% | 100% | 67% | 9 | 158 |
 | 3 firms | 100% | 100% | 70% | 7 | 156 |
 | 3 firms; streams have their own turns, and users take turns at the door | 100% | 77% | 71% | 0 | 250 |
+| The same with 24 firms (near 448daf46), starved by 68 s. Tokens/s: 8,239, 9,157 and 7,187; slowest 1%: 11.4, 11.7 and 12.8 | 90% | 100% | 78% | 0 | 114 |
 
 The failures were streams that got 429 after 30 s behind their user's starts, so streams keep their own turns. Turns at the door gained nothing, and were taken out.
 Refusals cost next to nothing. Of the gateway's time, 14% is writing to sockets, 10% tokenizing and 9% `collect_on_growth`, which I suspect of the pauses of 2 s.
