@@ -1,6 +1,6 @@
 """Plays `peak` through the shipped client, while somebody else takes a site away.
 
-python -m tests.sites.lawyers play DIR RECORDS [SECONDS [SEED]]
+python -m tests.sites.lawyers play DIR RECORDS [SECONDS [SEED [LANES]]]
 python -m tests.sites.lawyers compare DIR RECORDS
 """
 
@@ -24,7 +24,7 @@ from enbanc.lab.home import Home
 from enbanc.lab.manifest import read_manifest
 from enbanc.models.standins import held_out_documents
 
-_PROCESSES = 4
+_PROCESSES = 8
 _AUDIT_S = 0.25
 
 
@@ -98,10 +98,12 @@ def _share(urls: list[str], keys: dict[str, str], workload: Workload, index: int
     return lawyers
 
 
-def play(directory: Path, path: Path, seconds: int = 70, seed: int = 1) -> dict[str, object]:
+def play(
+    directory: Path, path: Path, seconds: int = 70, seed: int = 1, lanes: int | None = None
+) -> dict[str, object]:
     manifest, tokenizer = read_manifest(directory), Home(directory).tokenizer.read_bytes()
     precedents = Precedents(held_out_documents(), Tokenizer.from_bytes(tokenizer))
-    workload = builtin.generate("peak", seed, precedents)
+    workload = builtin.generate("peak", seed, precedents, lanes)
     keys = asyncio.run(load.enrol(manifest.url, manifest.admin_key, workload.users))
     began = time.time()
     print(f"The load began at {began:.1f}", file=sys.stderr)

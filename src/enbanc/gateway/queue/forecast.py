@@ -27,6 +27,8 @@ _DOUBT_S, _PROOF_S = 2.0, 10.0
 """Low speed is taken for a stall until it has lasted the first, and for a limit after the second."""
 _FIRST_SESSIONS, _WRITTEN_COST = 750, 5
 """Until then: the most sessions that it is taken to bear, and a written token's cost in tokens read."""
+_FIRST_SERVERS = 4
+"""Where every firm has more servers, it is taken to bear more in proportion."""
 _USUAL_LENGTH, _USUAL_SESSIONS = 400, 10
 """What is assumed of sessions' lengths, and how many measured ones that is worth."""
 
@@ -56,6 +58,7 @@ class Forecast:
         self._token_s: dict[str, float] = {}
         """By firm: the time of all its servers together."""
         self._counts: dict[tuple[str, int], int] = {}
+        self._fewest_servers = 0
 
     @property
     def aim(self) -> float:
@@ -75,7 +78,8 @@ class Forecast:
     def output(self) -> float:
         if self._output is not None:
             return self._output
-        guess = min(self._most_output, _FIRST_SESSIONS * max(self._aim.wanted, 1))
+        sessions = _FIRST_SESSIONS * max(self._fewest_servers / _FIRST_SERVERS, 1)
+        guess = min(self._most_output, sessions * max(self._aim.wanted, 1))
         return max(0 if self._proven else guess, self._best_output)
 
     @property
@@ -110,6 +114,7 @@ class Forecast:
             read[firm] += max(count - before.get((firm, server), count), 0)
             times_s[firm].append(token_s)
             self._counts[firm, server] = count
+        self._fewest_servers = min(map(len, times_s.values()), default=0)
         self._token_s = {firm: _together(each) for firm, each in times_s.items() if any(each)}
         fading = math.exp(-passed_s / _PAST_S)
         self._read_s = {
