@@ -38,6 +38,8 @@ CHECK_EVERY = 100
 """At each firm one session in this many is scored by two servers, whose answers are compared."""
 _CHECK_TURNS = 5
 """The firms take turns at that, in so many sets. Each check lies outside our span, and adds a link."""
+_KEEPERS = 3
+"""So many twins share a server's copies. More would share a loss better, but each adds a link to write to."""
 _KEEP_COPY = 1.3
 """Copies are dropped only once they cost this multiple of what a new one may."""
 _LOPSIDED, _SPARE_SESSIONS = 1.6, 4
@@ -109,8 +111,9 @@ def _review(
                 place["worthwhile"] = prices[firm] < 1 and place["former"] == NONE
             if is_overdue(home) or home["leaving"] or place["checked"] or place["worthwhile"]:
                 if copy == NONE or (is_overdue(home) and is_overdue(row[copy])):
-                    salt = place["home"] if place["checked"] else session["salt"]
-                    other = other_than(row, place["home"], salt)
+                    other = other_than(
+                        row, place["home"], session["salt"], 1 if place["checked"] else _KEEPERS
+                    )
                     if session["long"] and not is_overdue(home):
                         other = next_in_line(row, session, place["home"])
                     if other != NONE and (is_overdue(home) or not row[other]["leaving"]):
@@ -463,7 +466,8 @@ class Homes:
         ).tolist():
             alone = (sizes > 0) & (places["home"][:, firm] == number) & (places["copy"][:, firm] == NONE)
             for slot in np.flatnonzero(alone).tolist():
-                self._move(slot, firm, other_than(servers[firm], number, self._sessions[slot]["salt"]))
+                salt = self._sessions[slot]["salt"]
+                self._move(slot, firm, other_than(servers[firm], number, salt, servers.shape[1]))
                 place = places[slot, firm]
                 place["former"], place["owed_size"], place["cold"] = number, 0, False
 

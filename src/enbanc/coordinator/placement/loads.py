@@ -49,18 +49,23 @@ def is_overdue(server: np.void) -> bool:
 
 
 @lean_kernel
-def other_than(row: Records, home: int, salt: int) -> int:
-    """Another of a firm's servers, or NONE. Salts spread evenly, and alike at firms with as many servers."""
+def other_than(row: Records, home: int, salt: int, among: int) -> int:
+    """Another of a firm's servers, or NONE. Salts spread evenly, and alike at firms with as many servers.
+
+    They spread `among` so many, whose numbers are far apart, since neighbours may share a machine.
+    """
     for most_doubt in range(3):
         count = 0
         for number in range(len(row)):
             count += number != home and _doubt(row[number]) <= most_doubt
-        skip = salt % max(count, 1)
-        for number in range(len(row) if count else 0):
-            if number != home and _doubt(row[number]) <= most_doubt:
-                if skip == 0:
-                    return number
-                skip -= 1
+        choices = min(count, among)
+        steps = (1 + salt % max(choices, 1)) * (count + 1) // (choices + 1)
+        for turn in range(1, len(row) if count else 0):
+            other = (home + turn) % len(row)
+            if _doubt(row[other]) <= most_doubt:
+                if steps == 1:
+                    return other
+                steps -= 1
     return NONE
 
 
