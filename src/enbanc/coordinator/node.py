@@ -19,6 +19,7 @@ from enbanc.coordinator.audit.audits import Audits
 from enbanc.coordinator.audit.evaluations import Evaluations
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.firms import vetting
+from enbanc.coordinator.firms.bulletin import Bulletin
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.panel import servers_well_at
 from enbanc.coordinator.firms.trust import Trust
@@ -60,7 +61,7 @@ class Coordinator:
         self._drafters, self._second_drafters = drafters, second_drafters
         self._work = asyncio.Event()
         self._unsaved = asyncio.Event()
-        self._changed = False
+        self._changed, self._bulletin = False, Bulletin()
         self._alarm: asyncio.TimerHandle | None = None
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -199,9 +200,13 @@ class Coordinator:
     async def _ticks(self) -> NoReturn:
         while True:
             await asyncio.sleep(_TICK_S)
-            self._change()
+            self._tell_status()
 
     def _change(self) -> None:
+        self._bulletin.forget()
+        self._tell_status()
+
+    def _tell_status(self) -> None:
         self._changed = True
         self._work.set()
 
@@ -264,7 +269,8 @@ class Coordinator:
             standing=sum((panel.standing() for panel in panels.values()), Counter[str]()),
             spending=spending,
             spans={roster: panel.engine.span for roster, panel in panels.items()},
-            servers=[server.status() for server in self._links.servers.values()],
+            servers=(news := self._bulletin.news(self._links.servers.values(), now)),
+            partial=len(news) < len(self._links.servers),
             counters=dict(counters),
             rosters=self._sessions.witnesses(silent),
             spent=self._timekeeper.spent,

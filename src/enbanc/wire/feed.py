@@ -21,6 +21,7 @@ STANDING_S = 5.0
 MAX_REQUEST = 1 << 20
 """The bytes in one message to a coordinator. A token takes up to five."""
 _MOST_SPENDERS = 8
+ServerState = Literal["serving", "silent", "refused"]
 Verdict = Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
 
 
@@ -73,7 +74,7 @@ class ServerStatus(msgspec.Struct):
 
     firm: str
     server: int
-    state: Literal["serving", "silent", "refused"]
+    state: ServerState
     detail: str
     """Why it is refused."""
     models: list[str]
@@ -159,6 +160,8 @@ class Status(msgspec.Struct, tag=2):
     """The sessions whose long prompts the firms are reading. They are not in `queue`."""
     standing: dict[str, int] = {}
     """For each firm, how many sessions stand for want of its answer."""
+    partial: bool = False
+    """Whether `servers` leaves out some, which are as last told. `Feeds` fills them in."""
 
 
 class Nudge(msgspec.Struct, tag=3):

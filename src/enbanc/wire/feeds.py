@@ -24,6 +24,7 @@ from enbanc.wire.feed import (
     Gone,
     Nudge,
     SavedTokens,
+    ServerStatus,
     Spenders,
     Status,
     ToGateway,
@@ -58,6 +59,8 @@ class Feeds:
         self.live: dict[_Feed, Status] = {}
         self.silent: dict[str, list[str]] = {}
         """For each roster whose sessions all wait, the firms that they wait for."""
+        self.serving: dict[tuple[str, int], ServerStatus] = {}
+        """The latest word of each server that serves some coordinator."""
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
         self.other_versions = OtherVersions()
@@ -101,6 +104,18 @@ class Feeds:
             if status.coordinator == owner:
                 silent = [firm for firm in silent if firm in status.absent.get(roster, ())] or silent
         return sorted(own.union(silent)) if own else silent
+
+    def note_servers(self, told: Iterable[ServerStatus], gone: Iterable[tuple[str, int]]) -> None:
+        """One coordinator has told of some, and has lost others."""
+        doubtful = set(gone)
+        for server in told:
+            if server.state == "serving":
+                self.serving[server.firm, server.server] = server
+            else:
+                doubtful.add((server.firm, server.server))
+        for name in doubtful:
+            if not any(name in feed.servers and feed.servers[name].state == "serving" for feed in self.live):
+                self.serving.pop(name, None)
 
     def review(self) -> None:
         """Take in a status or a lost connection.
@@ -208,6 +223,7 @@ class _Feed(Channel[ToGateway]):
         guard = Guard(feeds.credentials, (Role.COORDINATOR,)) if feeds.credentials else None
         super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 26)
         self.chosen = 0
+        self.servers: dict[tuple[str, int], ServerStatus] = {}
         self.audits: dict[str, asyncio.Future[AuditResult]] = {}
         self.losses: dict[int, asyncio.Future[PassageLoss]] = {}
         self._feeds = feeds
@@ -227,6 +243,7 @@ class _Feed(Channel[ToGateway]):
                 new = self not in feeds.live
                 feeds.live[self], self.chosen = message, 0
                 feeds.names[self._address] = message.coordinator
+                self._complete(message)
                 feeds.review()
                 if new:
                     feeds.on_gap()
@@ -244,5 +261,12 @@ class _Feed(Channel[ToGateway]):
         for number, loss in self.losses.items():
             loss.set_result(PassageLoss(number, refusal="firm_unavailable"))
         if self._feeds.live.pop(self, None):
+            self._feeds.note_servers((), self.servers)
             self._feeds.review()
             self._feeds.on_gap()
+
+    def _complete(self, status: Status) -> None:
+        before, told = self.servers, {(each.firm, each.server): each for each in status.servers}
+        self.servers = before | told if status.partial else told
+        self._feeds.note_servers(status.servers, () if status.partial else before.keys() - told.keys())
+        status.servers = list(self.servers.values())

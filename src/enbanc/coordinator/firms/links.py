@@ -27,7 +27,7 @@ from enbanc.wire import link
 from enbanc.wire.capabilities import Capability, all_but, known
 from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.evaluation import Evaluated
-from enbanc.wire.feed import SILENCE_S, Delays, ServerStatus
+from enbanc.wire.feed import SILENCE_S, Delays, ServerState, ServerStatus
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Testimony
 from enbanc.wire.identity.credentials import Role
@@ -351,13 +351,17 @@ class Downlink(Channel[FromWorker]):
         self._object("; ".join(objections), hello)
         links.on_change()
 
+    @property
+    def state(self) -> ServerState:
+        if not self._lanes:
+            return "refused"
+        well_at = min([panel.well_at(seat) for panel, seat in self._lanes.values()])
+        return "serving" if time.monotonic() - well_at < SILENCE_S else "silent"
+
     def status(self) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
-        seats = self._lanes.values()
-        well_at = [panel.well_at(seat) for panel, seat in seats]
-        well = bool(well_at) and time.monotonic() - min(well_at) < SILENCE_S
-        waits = [panel.seats[seat].waits for panel, seat in seats]
+        waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
         offers = [  # from which the operator may make a roster
             offer
             for offer in hello.offers
@@ -369,7 +373,7 @@ class Downlink(Channel[FromWorker]):
         return ServerStatus(
             firm=hello.firm,
             server=hello.server,
-            state="serving" if well else "silent" if well_at else "refused",
+            state=self.state,
             detail=self._objection,
             models=[offer.model for offer in hello.offers],
             bytes_in=self.bytes_in,

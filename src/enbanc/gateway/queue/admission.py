@@ -127,7 +127,7 @@ class Admission:
         for name in (*saved, *seen, *(each.id for each in running)) if self._newcomers else ():
             self._newcomers.pop(name, None)
         statuses = self._feeds.statuses
-        servers = {(x.firm, x.server): x for s in statuses for x in s.servers if x.state == "serving"}
+        servers = self._feeds.serving
         resting = {name for s in statuses for name, each in s.queue.items() if each.held_back}
         moves = self.gate.review(
             began,

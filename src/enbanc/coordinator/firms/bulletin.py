@@ -1,0 +1,29 @@
+"""Which servers a status tells of. With hundreds of them, most have no news for any one coordinator."""
+
+from collections.abc import Collection
+
+from enbanc.coordinator.firms.links import Downlink
+from enbanc.wire.feed import ServerStatus
+
+_IN_TURN = 96
+"""About so many are told of in each status, even if they are idle."""
+
+
+class Bulletin:
+    def __init__(self) -> None:
+        self._told: dict[Downlink, ServerStatus] = {}
+        self._turn, self._told_at = 0, 0.0
+
+    def forget(self) -> None:
+        """A server or a gateway has come or gone, so the next status must be whole."""
+        self._told = {}
+
+    def news(self, servers: Collection[Downlink], now: float) -> list[ServerStatus]:
+        turns, since, news = -(-len(servers) // _IN_TURN), self._told_at, []
+        self._turn, self._told_at = self._turn + 1, now
+        for turn, server in enumerate(servers, self._turn):
+            told = self._told.get(server)
+            if not told or turn % turns == 0 or server.payload_at > since or server.state != told.state:
+                news.append(status := server.status())
+                self._told[server] = status
+        return news
