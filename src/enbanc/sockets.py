@@ -89,3 +89,15 @@ async def _resolve(host: str, port: int) -> list[aiohappyeyeballs.AddrInfoType]:
             return [*await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)]
     except (OSError, UnicodeError) as error:
         raise OSError(f"the name {host} is not found: {getattr(error, 'strerror', error)}") from None
+
+
+async def accept(listener: socket.socket) -> socket.socket:
+    """The next connection. One that is waiting takes no turn of the event loop."""
+    while True:
+        try:
+            with contextlib.suppress(BlockingIOError):
+                (connection := listener.accept()[0]).setblocking(False)
+                return connection
+            return (await asyncio.get_running_loop().sock_accept(listener))[0]
+        except OSError:  # out of descriptors, or the peer has gone
+            await asyncio.sleep(0.25)

@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 import gc
 import socket
-import ssl
 import time
 from collections import ChainMap, Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine, Iterator
 from typing import Any, NoReturn
 
 import structlog
@@ -20,6 +19,7 @@ from enbanc.coordinator.audit.evaluations import Evaluations
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.firms import vetting
 from enbanc.coordinator.firms.bulletin import Bulletin
+from enbanc.coordinator.firms.door import Door
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.panel import servers_well_at
 from enbanc.coordinator.firms.trust import Trust
@@ -31,6 +31,7 @@ from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.coordinator.timing import keeper
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
+from enbanc.sockets import open_listeners
 from enbanc.store import Store, StoreError
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
@@ -84,16 +85,24 @@ class Coordinator:
         config, credentials = self._config, self._credentials
         with contextlib.suppress(StoreError):  # without the store, nobody is seated anyway
             await self._trust.review_revocations()
-        firms = await _listen("listen", config.listen, lambda: Downlink(self._links), credentials.for_firms)
-        feed = await _listen("feed", config.feed, lambda: Follower(self._audience), credentials.for_gateways)
-        for_gateways = _published(feed, config.advertise)
-        for_firms = config.address or _published(firms, config.advertise)
+        with _explained("listen", config.listen):
+            firms = await open_listeners(*address.split(config.listen))
+        with _explained("feed", config.feed):
+            feed = await asyncio.get_running_loop().create_server(
+                lambda: Follower(self._audience),
+                *address.split(config.feed),
+                ssl=credentials.for_gateways,
+                ssl_handshake_timeout=10,
+            )
+        for_gateways = _published(feed.sockets[0].getsockname(), config.advertise)
+        for_firms = config.address or _published(firms[0].getsockname(), config.advertise)
         _log.info("listening", workers=for_firms, gateways=for_gateways)
         gc.freeze()
         gc.set_threshold(20_000, 20, 100)  # nearly all garbage here is freed by reference counts
         async with self._group:
             for job in (self._steps(), self._commits(), self._ticks(), return_freed_memory()):
                 self._start(job)
+            door = self._start(Door(lambda: Downlink(self._links), credentials.for_firms).run(firms))
             if self._drafters:
                 self._start(self._drafters.watch(self._intake.use_drafter, self._work.set))
             if self._second_drafters:
@@ -111,7 +120,7 @@ class Coordinator:
             self._start(self._membership.run(for_gateways, for_firms))
             await stop.wait()
             await self._drain()
-            firms.close()
+            door.cancel()
             feed.close()
             channels: list[Channel[Any]] = [*self._audience.followers, *self._links.servers.values()]
             for channel in channels:
@@ -123,10 +132,11 @@ class Coordinator:
                 await self._store.registry.remove(self._name)
                 await self._timekeeper.save(every_s=0)
 
-    def _start(self, job: Coroutine[Any, Any, None]) -> None:
+    def _start(self, job: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._group.create_task(job)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _drain(self) -> None:
         """Keep writing until the other coordinators have taken our sessions, if any of them can."""
@@ -284,18 +294,14 @@ class Coordinator:
         )
 
 
-def _published(server: asyncio.Server, advertise: str | None) -> str:
-    host, port = server.sockets[0].getsockname()[:2]
+def _published(bound: tuple[str, int], advertise: str | None) -> str:
+    host, port = bound[:2]
     return address.join(advertise or (socket.getfqdn() if host in ("0.0.0.0", "::") else host), port)
 
 
-async def _listen(
-    key: str, where: str, protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext
-) -> asyncio.Server:
-    loop = asyncio.get_running_loop()
+@contextlib.contextmanager
+def _explained(key: str, where: str) -> Iterator[None]:
     try:
-        return await loop.create_server(
-            protocol, *address.split(where), backlog=1024, ssl=tls, ssl_handshake_timeout=10
-        )
+        yield
     except OSError as error:
         raise ConfigError(f"{key}: cannot listen on {where} ({error}); choose another address") from None

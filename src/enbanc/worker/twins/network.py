@@ -21,7 +21,7 @@ import structlog
 
 from enbanc.config import WorkerConfig
 from enbanc.forest.errors import ProtocolError
-from enbanc.sockets import open_listeners
+from enbanc.sockets import accept, open_listeners
 from enbanc.tuning import Tuning
 from enbanc.wire import address
 from enbanc.wire.channel import Channel, Guard
@@ -169,12 +169,7 @@ class Twins:
 
     async def _accept(self, listener: socket.socket, group: asyncio.TaskGroup, guard: Guard) -> NoReturn:
         while True:
-            try:
-                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError:  # out of descriptors, or the peer has gone
-                await asyncio.sleep(_IDLE_S)
-            else:
-                group.create_task(self._admit(connection, guard))
+            group.create_task(self._admit(await accept(listener), guard))
 
     async def _admit(self, connection: socket.socket, guard: Guard) -> None:
         with connection:  # Whoever keeps it detaches it.
