@@ -26,6 +26,7 @@ from enbanc.lab.bench.workloads import Workload, blinded
 _LANES_A_PROCESS = 500
 _MOST_PROCESSES = 8
 _POLL_S = 0.1
+_ENROLLED_AT_ONCE = 500
 _Watched = TypeVar("_Watched")
 
 
@@ -170,15 +171,13 @@ class _Shard:
 async def enrol(url: str, admin_key: str, users: Sequence[str]) -> dict[str, str]:
     """A key for each user."""
     keys: dict[str, str] = {}
-    waiting = iter(users)
-
-    async def clerk(http: aiohttp.ClientSession) -> None:
-        for user in waiting:
-            body = {"name": user, "firm": "bench"}
-            async with http.post("/v1/admin/users", json=body, headers=bearer(admin_key)) as response:
-                response.raise_for_status()
-                keys[user] = (await response.json())["key"]
-
     async with connect(url) as http:
-        await asyncio.gather(*(clerk(http) for _ in range(32)))
+        for start in range(0, len(users), _ENROLLED_AT_ONCE):
+            names = users[start : start + _ENROLLED_AT_ONCE]
+            body = {"users": [{"name": name, "firm": "bench"} for name in names]}
+            async with http.post("/v1/admin/users/batch", json=body, headers=bearer(admin_key)) as response:
+                response.raise_for_status()
+                keys.update(
+                    zip(names, (each["key"] for each in (await response.json())["data"]), strict=True)
+                )
     return keys
