@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import shlex
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Coroutine, Iterable
 from typing import Any, NamedTuple, get_args
 
@@ -60,6 +60,7 @@ from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
+_WITNESSES = 4
 _RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
 
@@ -101,6 +102,8 @@ class Links:
         self.servers: dict[tuple[str, int], Downlink] = {}
         self.answered_at: dict[str, float] = {}
         """For each firm, when one of its servers last answered work."""
+        self.pinged_at: defaultdict[str, deque[float]] = defaultdict(lambda: deque(maxlen=_WITNESSES))
+        """And when the latest few of its idle ones were asked for an echo."""
         self.left_at: dict[ServerId, float] = {}
         """When each server that has left was last heard."""
         self.probes: dict[tuple[str, int, str, str, str], bool] = {}
@@ -299,7 +302,14 @@ class Downlink(Channel[FromWorker]):
             return False
         owes = any(panel.seats[seat].waits.since is not None for panel, seat in self._lanes.values())
         answered_at = max(self.payload_at, 0 if owes else self._links.answered_at.get(self.hello.firm, 0))
-        return time.monotonic() - answered_at > BEAT_S
+        if (now := time.monotonic()) - answered_at <= BEAT_S:
+            return False
+        if not owes and self.quiet_s < _REPLACEABLE_S:
+            pinged_at = self._links.pinged_at[self.hello.firm]
+            if len(pinged_at) == _WITNESSES and now - pinged_at[0] < BEAT_S / 2:
+                return False
+            pinged_at.append(now)
+        return True
 
     def on_close(self, reason: str) -> None:
         if self.hello is None:

@@ -8,6 +8,8 @@ from typing import NamedTuple, NoReturn
 STUCK_S = 1.5
 """Heartbeats stop while the engine's loop has not turned for so long, and the others take its sessions."""
 _PROBE_S = 0.02
+_LINK_S, _OLDEST_ECHOES_S = 0.0004, 0.1
+"""Echoes are gathered less often by the first for each link, but at least as often as the second."""
 _MEMORY_S = 2.0
 """About how long the lag and the pace remember."""
 _LEAST_SHARE = 0.01
@@ -64,7 +66,10 @@ class Probe:
             weight *= now - began < STUCK_S  # One freeze must not pass for a slow machine once it is over.
             lag_s = last.lag_s + (late_s - last.lag_s) * weight
             pace_s = self._pace.note(weight, sample_s, asleep - began, ran_s, starved_s / (now - began))
-            self.latest = Vitals(now, began, self._echoes(), last.starved_s + starved_s, lag_s, pace_s)
+            polled_at, echoes = last.polled_at, last.echoes
+            if began - polled_at >= min(_LINK_S * sum(map(len, echoes.values())), _OLDEST_ECHOES_S):
+                polled_at, echoes = began, self._echoes()
+            self.latest = Vitals(now, polled_at, echoes, last.starved_s + starved_s, lag_s, pace_s)
 
 
 class _Pace:
