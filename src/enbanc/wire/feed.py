@@ -69,7 +69,7 @@ class Spent(msgspec.Struct):
     """For which that was late or dead."""
 
 
-class ServerStatus(msgspec.Struct):
+class ServerStatus(msgspec.Struct, gc=False):
     """One connected server, as one coordinator sees it."""
 
     firm: str

@@ -132,7 +132,7 @@ class Feeds:
                 busy = [status for status in known if status.fit or roster in status.rosters] or known
             missed = set(self.silent.get(roster, ())).union(*(status.silent[roster] for status in known))
             lacked = [[*status.absent.get(roster, ()), *status.silent[roster]] for status in busy]
-            views = [missed.intersection(firms) for firms in lacked]
+            views = {frozenset(missed.intersection(firms)) for firms in lacked}
             least = {firm for view in views if not any(other < view for other in views) for firm in view}
             self.silent[roster] = [firm for firm in dict.fromkeys(itertools.chain(*lacked)) if firm in least]
         self.on_status()

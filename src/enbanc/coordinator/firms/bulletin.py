@@ -5,8 +5,8 @@ from collections.abc import Collection
 from enbanc.coordinator.firms.links import Downlink
 from enbanc.wire.feed import ServerStatus
 
-_IN_TURN = 96
-"""About so many are told of in each status, even if they are idle."""
+_FEW, _TURNS = 96, 12
+"""Beyond the first number of servers, an idle one is told of in one status out of the second."""
 
 
 class Bulletin:
@@ -19,7 +19,7 @@ class Bulletin:
         self._told = {}
 
     def news(self, servers: Collection[Downlink], now: float) -> list[ServerStatus]:
-        turns, since, news = -(-len(servers) // _IN_TURN), self._told_at, []
+        turns, since, news = _TURNS if len(servers) > _FEW else 1, self._told_at, []
         self._turn, self._told_at = self._turn + 1, now
         for turn, server in enumerate(servers, self._turn):
             told = self._told.get(server)
