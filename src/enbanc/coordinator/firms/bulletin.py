@@ -2,11 +2,11 @@
 
 from collections.abc import Collection
 
-from enbanc.coordinator.firms.links import Downlink
+from enbanc.coordinator.firms.links import FEW_LINKS, Downlink
 from enbanc.wire.feed import ServerStatus
 
-_FEW, _TURNS = 96, 12
-"""Beyond the first number of servers, an idle one is told of in one status out of the second."""
+_TURNS = 12
+"""Among many servers, an idle one is told of in one status out of so many."""
 
 
 class Bulletin:
@@ -19,7 +19,7 @@ class Bulletin:
         self._told = {}
 
     def news(self, servers: Collection[Downlink], now: float) -> list[ServerStatus]:
-        turns, since, news = _TURNS if len(servers) > _FEW else 1, self._told_at, []
+        turns, since, news = _TURNS if len(servers) > FEW_LINKS else 1, self._told_at, []
         self._turn, self._told_at = self._turn + 1, now
         for turn, server in enumerate(servers, self._turn):
             told = self._told.get(server)

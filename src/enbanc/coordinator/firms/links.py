@@ -58,6 +58,8 @@ from enbanc.wire.reuse import Erased, Reused
 from enbanc.wire.texts import Found
 from enbanc.wire.versions import OtherVersions
 
+FEW_LINKS = 96
+"""With more, what the idle ones cost begins to count: journal/five-times.md."""
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
 _WITNESSES = 4
@@ -218,7 +220,10 @@ class Downlink(Channel[FromWorker]):
             case ServerReport() if self.hello:
                 self._report = message
                 self.working_at = self.heard_at if message.in_long_pass else self.working_at
-                self.send(Echo(message.sent_at, self._cover() if message.asks_cover else None, time.time()))
+                cover = self._cover() if message.asks_cover else None
+                self.send(Echo(message.sent_at, cover, time.time(), len(self._links.servers) > FEW_LINKS))
+                if message.rests:
+                    self.rest(link.REST_S)
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.set_clock(time.time() - time.monotonic())

@@ -86,8 +86,8 @@ class Timekeeper:
             self._woke_at = now
         since = now - _MUTE_S if self._woke_at < now - _MUTE_S else -np.inf
         for (firm, number), server in self._links.servers.items():
-            if server.heard_at < since:
-                _add(spent.mute, [(f"{firm}/{number}", self._mute_s(server.heard_at, now))])
+            if server.alive_at < since:
+                _add(spent.mute, [(f"{firm}/{number}", self._mute_s(server.alive_at, now))])
         gateways = {}
         for gateway, heard_at, is_busy in self._audience.gateways(now):
             if heard_at < since or is_busy:
@@ -116,7 +116,7 @@ class Timekeeper:
 
 def _mute_firms(panel: Panel, since: float) -> Flags:
     """Those that are silent, or of which no server has been heard since then."""
-    heard = {seat.firm for seat in panel.seats.values() if seat.line.heard_at >= since}
+    heard = {seat.firm for seat in panel.seats.values() if seat.line.alive_at >= since}
     return np.array([at not in heard or firm in panel.silent for at, firm in enumerate(panel.firms)])
 
 
