@@ -267,6 +267,8 @@ class _Feed(Channel[ToGateway]):
 
     def _complete(self, status: Status) -> None:
         before, told = self.servers, {(each.firm, each.server): each for each in status.servers}
+        for name in told.keys() & before.keys() if status.partial else ():
+            told[name].offers = before[name].offers
         self.servers = before | told if status.partial else told
         self._feeds.note_servers(status.servers, () if status.partial else before.keys() - told.keys())
         status.servers = list(self.servers.values())

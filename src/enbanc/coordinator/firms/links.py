@@ -373,14 +373,15 @@ class Downlink(Channel[FromWorker]):
         well_at = min([panel.well_at(seat) for panel, seat in self._lanes.values()])
         return "serving" if time.monotonic() - well_at < SILENCE_S else "silent"
 
-    def status(self) -> ServerStatus:
+    def status(self, *, with_offers: bool = True) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
         waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
         offers = [  # from which the operator may make a roster
             offer
             for offer in hello.offers
-            if (hello.firm, hello.server) not in self._links.disputed
+            if with_offers
+            and (hello.firm, hello.server) not in self._links.disputed
             and self._links.probes.get(
                 (hello.firm, hello.server, offer.model, offer.probe, offer.successor), True
             )
