@@ -21,9 +21,11 @@ from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
-from enbanc.decoding.arrays import F32, F64, U8, Records
+from enbanc.decoding.arrays import F32, F64, I64, U8, Records
 from enbanc.forest.scores import Head
+from enbanc.forest.trees import NONE
 from enbanc.forest.work import ABSENT, NO_SOURCE, STAND_IN, STANDBY, Tagged
+from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Cover, Load
 from enbanc.wire.spans import Span
@@ -76,6 +78,19 @@ class _Link:
         return self.health is Health.HUNG
 
 
+@kernel
+def _count_roles(roles: U8, sources: U8) -> I64:
+    """By firm and server, the sessions that it holds, those that it reads or scores, and those it scores."""
+    counts = np.zeros((3, roles.shape[0], roles.shape[1]), np.int64)
+    for firm, number in np.ndindex(roles.shape[:2]):
+        for slot, role in enumerate(roles[firm, number]):
+            if role:
+                counts[0, firm, number] += 1
+                counts[1, firm, number] += role > STANDBY or sources[firm, number, slot] == NO_SOURCE
+                counts[2, firm, number] += role >= STAND_IN
+    return counts
+
+
 class Dispatch:
     def __init__(self, editor: Editor, tuning: Tuning) -> None:
         self.sources: list[Source] = []
@@ -89,6 +104,10 @@ class Dispatch:
         self.progress = Progress()
         self._editor, self._tuning, self._homes = editor, tuning, Homes(editor, tuning)
         self._links: dict[int, _Link] = {}
+        self._numbered: dict[tuple[int, int], int] = {}
+        """The same by firm and number."""
+        self._engaged: dict[int, _Link] = {}
+        """Those that hold sessions or are among the `sources`. With many servers most are not."""
         self._servers: Records = np.zeros((editor.cells.shape[1], 1), SERVER)
         """The links as kernels take them. `_enter` follows every change to one."""
         self._tags: dict[int, Tagged] = {}
@@ -105,6 +124,7 @@ class Dispatch:
         if former := self._links.get(link):
             self._retire(former)
         self._links[link] = held = _Link(server, Source(server.firm), carrier, budget)
+        self._engaged[link], self._numbered[server.firm, server.server] = held, link
         held.linked = former.linked if former else 0
         self.sources.append(held.source)
         self._homes.note_arrival(server.firm, server.server)
@@ -116,6 +136,7 @@ class Dispatch:
         if (gone := self._links.pop(link, None)) is None:
             return
         self._retire(gone)
+        self._engaged.pop(link, None)
         self.progress.hear(link, gone.server.firm, {})
         self._regroup(gone.server.firm)
         self.pressing |= len(gone.twins) > 1
@@ -157,11 +178,8 @@ class Dispatch:
 
     def alarm(self, link: int, twin: int) -> bool:
         """A server says that its twin is frozen. Returns whether that is news."""
-        firm = self._links[link].server.firm
-        for held in self._links.values():
-            if held.works and (held.server.firm, held.server.server) == (firm, twin):
-                return self._note(held, Sign.ALARM)
-        return False
+        held = self._links.get(self._numbered.get((self._links[link].server.firm, twin), NONE))
+        return held is not None and held.works and self._note(held, Sign.ALARM)
 
     def may_leave(self, link: int) -> bool:
         held = self._links[link]
@@ -267,16 +285,18 @@ class Dispatch:
     def send(self, urgencies: bytes, worth: F32, *, awaited: bool) -> list[tuple[int, bytes]]:
         """The work for every server that has any. The farthest set the pace, so they go first."""
         editor, self._debts = self._editor, None
-        for held in self._links.values():
+        for held in list(self._engaged.values()):
             self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
         roles, sources = self._homes.review(self._servers)
         updates = Updates(editor, worth, self._tags, self._retagged)
-        holding = (roles.max(axis=2, initial=0) > 0).tolist()
-        working = np.max(roles > STANDBY * (sources != NO_SOURCE), axis=2, initial=False).tolist()
+        holding, working, scoring = (counts := _count_roles(roles, sources)).tolist()
+        for firm, number in np.argwhere(counts[0]).tolist():
+            if (link := self._numbered[firm, number]) in self._links:
+                self._engaged[link] = self._links[link]
         due, changed, self.pressing = [], self.pressing or editor.changed, False
-        for link, held in self._links.items():
+        for link, held in self._engaged.items():
             firm, number = held.server.firm, held.server.server
-            if (holds := holding[firm][number]) or held.holds or held.heard_at is None:
+            if (holds := holding[firm][number] > 0) or held.holds or held.heard_at is None:
                 told = sources[firm, number].tobytes() if held.linked else b""
                 update = self._update(
                     held, updates, Order(roles[firm, number].tobytes(), held.source.price, told)
@@ -306,7 +326,7 @@ class Dispatch:
             held.holds, held.works = holds, not rests
             if asks:
                 held.source.lag.asked(editor.serial, self._now)
-        self._apportion(roles)
+        self._apportion(scoring)
         self._retagged.clear()
         editor.flush()
         return sends
@@ -336,17 +356,18 @@ class Dispatch:
             update = updates.of(held.contents, order._replace(roles=roles.tobytes()))
         return update._replace(work=replace(update.work, opens=ready))
 
-    def _apportion(self, roles: U8) -> None:
+    def _apportion(self, scoring: list[list[int]]) -> None:
         """Say which servers are in use, and for what share of the sessions."""
         if not (sessions := np.count_nonzero(self._editor.forest.slots["size"])):
             return
-        parts = ((roles >= STAND_IN).sum(axis=2) / sessions).tolist()
         self.sources.clear()
-        for held in self._links.values():
+        for link, held in sorted(self._engaged.items()):
             source = held.source
-            source.part = parts[held.server.firm][held.server.server]
+            source.part = scoring[held.server.firm][held.server.server] / sessions
             if held.works or source.late or source.lag.oldest[1] < math.inf:
                 self.sources.append(source)
+            elif not held.holds:
+                del self._engaged[link]
         if self._servers.shape[1] > 1:
             self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
 
