@@ -1,6 +1,8 @@
 """Prometheus metrics: the gateway's own, and those that coordinators report on their feeds."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
+from operator import attrgetter
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -12,7 +14,7 @@ from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.hub import Hub
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.store import StoreWatch
-from enbanc.wire.feed import Status
+from enbanc.wire.feed import ServerStatus, Status
 
 _SESSION_GAUGES = {
     "paused": ("sessions_paused", "Sessions that wait for a firm."),
@@ -21,6 +23,8 @@ _SESSION_GAUGES = {
     "queued_tokens": ("queued_tokens", "The tokens of their prompts that the firms have yet to read."),
     "wait_s": ("queue_wait_seconds", "What a lawyer at the end of the queue can expect."),
 }
+_MOST_LINKS = 1000
+"""Beyond it a scrape would pause the streams. So a link's totals are summed by firm, and `up` is by server."""
 _LINK_TOTALS = {
     "bytes_in": ("bytes_in", "Bytes from the server."),
     "answers": ("answers", "Answers from the server."),
@@ -177,20 +181,26 @@ def _servers(statuses: list[Status]) -> Iterator[Metric]:
         field: CounterMetricFamily(f"enbanc_server_{name}", meaning, labels=labels)
         for field, (name, meaning) in _LINK_TOTALS.items()
     }
-    totals: dict[tuple[str, str, str], int] = {}
+    sums: defaultdict[tuple[str, str, str], list[ServerStatus]] = defaultdict(list)
+    serving: dict[tuple[str, str, str], bool] = {}
+    heard: defaultdict[tuple[str, str], list[ServerStatus]] = defaultdict(list)
+    each_link = sum(len(status.servers) for status in statuses) <= _MOST_LINKS
     for status in statuses:
         for server in status.servers:
-            name = (server.firm, str(server.server))
-            up.add_metric([status.coordinator, *name], server.state == "serving")
-            for field, counter in links.items():
-                counter.add_metric([status.coordinator, *name], getattr(server, field))
-            for total in _SERVER_TOTALS:  # Every coordinator hears the same total, some a little later.
-                totals[total, *name] = max(totals.get((total, *name), 0), getattr(server, total))
+            firm, number = name = server.firm, str(server.server)
+            sums[status.coordinator, firm, number * each_link].append(server)
+            seen_as = status.coordinator * each_link, *name
+            serving[seen_as] = serving.get(seen_as, False) or server.state == "serving"
+            heard[name].append(server)
+    for seen_as, is_up in serving.items():
+        up.add_metric(seen_as, is_up)
+    for field, counter in links.items():
+        for link, servers in sums.items():
+            counter.add_metric(link, sum(map(attrgetter(field), servers)))
     yield up
     yield from links.values()
     for total, meaning in _SERVER_TOTALS.items():
         counter = CounterMetricFamily(f"enbanc_server_{total}", meaning, labels=labels[1:])
-        for (which, *server_labels), value in totals.items():
-            if which == total:
-                counter.add_metric(server_labels, value)
+        for name, servers in heard.items():  # Every coordinator hears the same total, some a little later.
+            counter.add_metric(name, max(map(attrgetter(total), servers)))
         yield counter
