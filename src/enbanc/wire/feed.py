@@ -161,7 +161,7 @@ class Status(msgspec.Struct, tag=2):
     standing: dict[str, int] = {}
     """For each firm, how many sessions stand for want of its answer."""
     partial: bool = False
-    """Whether `servers` leaves out some, and all their offers, which are as last told. `Feeds` fills them in."""
+    """Whether `servers` leaves out some, and all offers. `Feeds` fills those in as they were last told."""
 
 
 class Nudge(msgspec.Struct, tag=3):

@@ -47,6 +47,8 @@ class _Link:
     """All the servers of its firm."""
     at_hand: list[Server] = field(default_factory=list)
     """Those that are not hung, and itself."""
+    unlike: list[Server] = field(default_factory=list)
+    """One of those for each of their caps."""
     contents: Contents = field(default_factory=Contents)
     roles: tuple[bytes, bytes] = b"", b""
     """As it was last sent them, with its sources."""
@@ -150,9 +152,9 @@ class Dispatch:
         return held.source if (held := self._links.get(link)) else None
 
     def server(self, link: int) -> tuple[Server, list[Server], Source]:
-        """A link's server, those of its firm that are at hand, and what the policy knows of it."""
+        """A link's server, one at hand for each cap of its firm, and what the policy knows of it."""
         held = self._links[link]
-        return held.server, held.at_hand, held.source
+        return held.server, held.unlike, held.source
 
     def limit(self, link: int, budget: float) -> None:
         if held := self._links.get(link):
@@ -451,3 +453,4 @@ class Dispatch:
         for held in links:
             held.twins = [twin.server for twin in links]
             held.at_hand = [twin.server for twin in links if twin is held or not twin.hung]
+            held.unlike = list({twin.caps: twin for twin in held.at_hand}.values())

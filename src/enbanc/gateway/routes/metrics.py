@@ -24,7 +24,7 @@ _SESSION_GAUGES = {
     "wait_s": ("queue_wait_seconds", "What a lawyer at the end of the queue can expect."),
 }
 _MOST_LINKS = 1000
-"""Beyond it a scrape would pause the streams. So a link's totals are summed by firm, and `up` is by server."""
+"""Beyond it a scrape would pause the streams. So links' totals are summed by firm, and `up` is by server."""
 _LINK_TOTALS = {
     "bytes_in": ("bytes_in", "Bytes from the server."),
     "answers": ("answers", "Answers from the server."),
