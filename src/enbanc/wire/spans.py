@@ -5,7 +5,6 @@ to a *span* of positions, so that it hears from only a few servers of each firm.
 any coordinator can serve any session at any server.
 """
 
-import statistics
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -19,11 +18,9 @@ _IDLE_SESSIONS = 2
 _SLIGHT_LAG_S = 0.01
 """A coordinator's share of the sessions falls with the square of this plus its lag. Much of a round's cost
 does not depend on the sessions, so a slower machine must shed more than its share."""
-_ALIKE, _LAGGARD = 0.4, 1.6
-"""Coordinators within the first share of the usual count of sessions, and the second multiple of the usual
-lag, are treated alike. Otherwise noise would shift all spans, and each would lie across two groups."""
-_SPARE_SESSIONS = 4
-"""A difference of a few sessions does not count."""
+_LENIENCY, _SPARE_SESSIONS = 2, 4
+"""Lag is noisier than a count of sessions, so loyalty to a coordinator is this multiple of that to a server.
+A difference of a few sessions does not count."""
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -49,31 +46,26 @@ class Bid(NamedTuple):
     lag_s: float
     span: Span
 
-    def burden(self, bearable_lag_s: float, spare: int = 0) -> float:
-        return (self.sessions + 1 + spare) * max(_SLIGHT_LAG_S + self.lag_s, bearable_lag_s) ** 2
+    def burden(self, spare: int = 0) -> float:
+        return (self.sessions + 1 + spare) * (_SLIGHT_LAG_S + self.lag_s) ** 2
 
 
 def span_of(name: str, sessions: Mapping[str, int]) -> Span:
     """A coordinator's span is as wide as its share of the sessions, so that all servers get as many."""
     if name not in sessions:
         return Span()
-    usual = statistics.median_low(sessions.values())
-    alike = {
-        each: usual if abs(count - usual) <= _ALIKE * usual else count for each, count in sessions.items()
-    }
-    widths = {each: count + _IDLE_SESSIONS for each, count in alike.items()}
+    widths = {each: count + _IDLE_SESSIONS for each, count in sessions.items()}
     before, total = sum(width for each, width in widths.items() if each < name), sum(widths.values())
     return Span(before / total, (before + widths[name]) / total)
 
 
 def choose(bids: Sequence[Bid], affinity: Affinity | None) -> int:
     """The least burdened of those whose spans have the session's position, unless that is too busy."""
-    lag_s = _LAGGARD * (_SLIGHT_LAG_S + statistics.median_low(bid.lag_s for bid in bids))
-    order = sorted(range(len(bids)), key=lambda index: bids[index].burden(lag_s))
+    order = sorted(range(len(bids)), key=lambda index: bids[index].burden())
     if affinity:
-        bearable = (1 + affinity.loyalty) * bids[order[0]].burden(lag_s, _SPARE_SESSIONS)
+        bearable = (1 + _LENIENCY * affinity.loyalty) * bids[order[0]].burden(_SPARE_SESSIONS)
         for index in order:
             bid = bids[index]
-            if bid.span.start <= affinity.position < bid.span.end and bid.burden(lag_s) <= bearable:
+            if bid.span.start <= affinity.position < bid.span.end and bid.burden() <= bearable:
                 return index
     return order[0]
