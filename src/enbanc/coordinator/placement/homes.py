@@ -111,9 +111,8 @@ def _review(
                 place["worthwhile"] = prices[firm] < 1 and place["former"] == NONE
             if is_overdue(home) or home["leaving"] or place["checked"] or place["worthwhile"]:
                 if copy == NONE or (is_overdue(home) and is_overdue(row[copy])):
-                    other = other_than(
-                        row, place["home"], session["salt"], 1 if place["checked"] else _KEEPERS
-                    )
+                    salt = place["home"] if place["checked"] else session["salt"]
+                    other = other_than(row, place["home"], salt, _KEEPERS)
                     if session["long"] and not is_overdue(home):
                         other = next_in_line(row, session, place["home"])
                     if other != NONE and (is_overdue(home) or not row[other]["leaving"]):

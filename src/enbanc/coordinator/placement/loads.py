@@ -55,11 +55,12 @@ def other_than(row: Records, home: int, salt: int, among: int) -> int:
     They spread `among` so many, whose numbers are far apart, since neighbours may share a machine.
     """
     for most_doubt in range(3):
-        count = 0
+        count = below = 0
         for number in range(len(row)):
             count += number != home and _doubt(row[number]) <= most_doubt
+            below = count if number < home else below
         choices = min(count, among)
-        steps = (1 + salt % max(choices, 1)) * (count + 1) // (choices + 1)
+        steps = (1 + (salt - below) % max(choices, 1)) * (count + 1) // (choices + 1)
         for turn in range(1, len(row) if count else 0):
             other = (home + turn) % len(row)
             if _doubt(row[other]) <= most_doubt:
