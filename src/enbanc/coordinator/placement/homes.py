@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.coordinator.placement import pairs
+from enbanc.coordinator.placement import pairs, strays
 from enbanc.coordinator.placement.health import Health
-from enbanc.coordinator.placement.loads import Loads, costs, is_overdue, other_than
+from enbanc.coordinator.placement.loads import Loads, costs, has_many, is_overdue, other_than
 from enbanc.coordinator.placement.losses import replace_absent, take_back
 from enbanc.coordinator.placement.pairs import next_in_line
 from enbanc.coordinator.placement.progress import Unread
@@ -46,6 +46,8 @@ _LOPSIDED, _SPARE_SESSIONS = 1.6, 4
 """Sessions under way move only off a server with this multiple of another's load, and this many more."""
 _LASTING = 10
 """They leave our span only once that has lasted for so many calls, since we hear late of the load there."""
+_GATHERED = 3
+"""The strays that move in one call."""
 _STARVED_S = 5.0
 """A session that has waited this long at a server that answers is tried at one where none waits."""
 _READING_S = 60.0
@@ -253,7 +255,7 @@ class Homes:
         position, loyalty = Affinity.of(key, 0 if tag is None else size, self._tuning)
         self._places[slot] = NONE, NONE, 0, 0, NONE, 0, 0, 0, 0, NONE, NONE, False, False, False
         sessions, admitted = int(np.count_nonzero(slots["size"])), next(self._admitted)
-        roams = tag is not None and sessions <= _ROAMING_SESSIONS
+        roams = tag is not None and sessions <= (1 if has_many(room.servers).any() else _ROAMING_SESSIONS)
         self._sessions[slot] = (
             key % 2**62 >> 32,
             position,
@@ -349,6 +351,8 @@ class Homes:
                 heirs = self._heirs(slot, firm, servers)
                 if len(heirs := heirs[each[firm, heirs] < np.inf]):
                     self._move(slot, firm, int(heirs[self._sessions[slot]["salt"] % len(heirs)]))
+        if has_many(servers).any() and np.count_nonzero(sizes) >= FEWEST_SESSIONS:
+            self._gather(servers, sizes)
         loads = np.where(each < np.inf, (sessions + 1) * each, np.nan)
         most, least = np.fmax.reduce(loads, axis=1), np.fmin.reduce(loads, axis=1)
         self._lopsided_for = (self._lopsided_for + 1) * (most > _LOPSIDED * least + _SPARE_SESSIONS)
@@ -361,7 +365,8 @@ class Homes:
             here = here[~self._sessions["long"][here]]
             if len(here) and (servers[firm, empty]["caps"] >= servers[firm, full]["caps"]).all():
                 slot, room = here[sizes[here].argmin()], room or self.room(servers)
-                allowed = room.ours[firm, empty] or self._lopsided_for[firm] > _LASTING
+                may_stray = not has_many(servers)[firm] or each[firm, full] > _LOPSIDED
+                allowed = room.ours[firm, empty] or (may_stray and self._lopsided_for[firm] > _LASTING)
                 if allowed and room.takers(sizes[slot])[firm, empty]:
                     self._move(slot, firm, empty)
 
@@ -432,6 +437,17 @@ class Homes:
                 for firm in np.flatnonzero(firms).tolist():
                     self._move(slot, firm, int(places[firm]["copy"]))
                 return
+
+    def _gather(self, servers: Records, sizes: I64) -> None:
+        """Bring a few strays into our span."""
+        room = self.room(servers)
+        astray = strays.astray(self._places, servers, room.ours)
+        slots = np.flatnonzero(astray.any(axis=1) & (sizes > 0) & ~self._sessions["long"])
+        for slot in slots[np.argsort(self._sessions["moved_at"][slots])][:_GATHERED].tolist():
+            heirs = room.choose(sizes[slot], self._sessions[slot]["position"], 0, (), roams=False)
+            able = astray[slot] & strays.can_take_over(servers, self._places["home"][slot], heirs)
+            for firm in np.flatnonzero(able & room.ours[np.arange(len(heirs)), heirs]).tolist():
+                self._move(slot, firm, int(heirs[firm]))
 
     def _rescue_starved(self, servers: Records) -> None:
         """An honest backlog cannot be told from a false one, so both are met in the same harmless way.

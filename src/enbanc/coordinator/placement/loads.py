@@ -36,11 +36,18 @@ SERVER = np.dtype(
 _ALIKE, _MOST_SLOWER = 1.35, 8.0
 """A firm's servers count as equally quick within the first ratio, and as no further apart than the second."""
 _MOST_POSITIONS = 60
+_FEW_SERVERS = 4
+"""A coordinator can afford to hear from so many of each firm in every batch."""
 _UNEVEN, _SPARE_SESSIONS = 1.2, 2
 """A session leaves its group at a firm where the group's server has this multiple of the least load."""
 _SLIVER = 0.08
 """A span leaves out a position if it has only this share of it, and most of itself elsewhere. Even one
 session there would make us write to those servers, and hear from them, in every batch."""
+
+
+def has_many(servers: Records) -> Flags:
+    """By firm."""
+    return np.asarray(servers["present"].sum(axis=1) > _FEW_SERVERS)
 
 
 @lean_kernel
@@ -77,14 +84,19 @@ def _doubt(server: np.void) -> int:
 
 @kernel
 def costs(servers: Records) -> F64:
-    """What one session costs at each server, against the firm's quickest; infinite if it should get none."""
-    found = np.full(servers.shape, np.inf)
+    """What one session costs at each server; infinite if it should get none.
+
+    It is against the quickest quarter of the firm's servers, since one of many will seem quick by chance.
+    """
+    found, times_s = np.full(servers.shape, np.inf), np.empty(servers.shape[1] + 1)
     for firm, row in enumerate(servers):
-        least_doubt, quickest = 2, np.inf
+        least_doubt, timed, times_s[0] = 2, 0, np.inf
         for server in row:
             least_doubt = min(least_doubt, _doubt(server))
             if server["present"] and server["token_s"]:
-                quickest = min(quickest, server["token_s"])
+                times_s[timed], timed = server["token_s"], timed + 1
+        times_s[:timed].sort()
+        quickest = times_s[max(timed - 1, 0) // 4]
         for number, server in enumerate(row):
             if _doubt(server) <= least_doubt:
                 ratio = server["token_s"] / quickest
