@@ -8,6 +8,7 @@ import pytest
 
 from enbanc.coordinator.placement import homes
 from enbanc.domain.settings import Settings
+from enbanc.wire.spans import Span
 from enbanc.wire.twins import RUN, records
 from enbanc.worker.cache import run_chores
 from enbanc.worker.scorer import Scorer
@@ -324,3 +325,15 @@ def test_a_window_goes_in_several_parcels_so_that_the_port_need_not_wait_for_ack
     first = next(filter(None, beats))
     assert sum(first) > 40 * PROMPT
     assert max(first) <= sum(first) / 4
+
+
+def test_sessions_outside_the_span_come_into_it_without_being_read_again():
+    rig = Linked(6, max_tokens=300)
+    rig.engine.keep_to(Span(0, 1 / 6))
+    assert list(rig.rounds(20).values()) == [{0}] * SESSIONS
+    read = sum(rig.reads)
+    rig.engine.keep_to(Span(2 / 6, 3 / 6))
+    rig.rounds(round(1.8 / STEP_S))
+    assert list(rig.rounds(6).values()) == [{2}] * SESSIONS
+    assert sum(rig.reads) - read < SESSIONS * PROMPT / 4
+    rig.assert_ends_right()
