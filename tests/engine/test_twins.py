@@ -327,7 +327,8 @@ def test_a_window_goes_in_several_parcels_so_that_the_port_need_not_wait_for_ack
     assert max(first) <= sum(first) / 4
 
 
-def test_sessions_outside_the_span_come_into_it_without_being_read_again():
+def test_sessions_outside_the_span_come_into_it_without_being_read_again(monkeypatch):
+    monkeypatch.setattr(MadeUp, "context", 600)
     rig = Linked(6, max_tokens=300)
     rig.engine.keep_to(Span(0, 1 / 6))
     assert list(rig.rounds(20).values()) == [{0}] * SESSIONS
