@@ -162,6 +162,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [rounds](rounds.md) | Rounds are clocked, and wait for a quorum | No: [overlap](overlap.md) |
 | [slowest](slowest.md) | Sessions are paced by their `max_tokens` | No: [planner](planner.md) |
 | [second-server](second-server.md) | A second server stays warm, and takes over on a stall | No: [homes](homes.md) |
+| [five-times](five-times.md) | What limits 2,000 sessions on 480 servers | Yes |
+| [lone-rows](lone-rows.md) | One session's products when a thread loses its core, and runs beside llama-server | Yes |
 | [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
 
 ## Measurements
@@ -181,6 +183,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Records |
 | --- | --- |
+| [third-figures](third-figures.md) | Runs of 0.3.0, and on the way to 0.4.0 |
 | [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs |
 | [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before |
 | [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 |
