@@ -2,6 +2,7 @@
 
 import inspect
 import os
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
@@ -29,6 +30,7 @@ def coordinator_acknowledges_before_the_write(patch: Patch) -> None:
 def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
     """The engine never hears of the last firm, and the record credits its first server all the same."""
     from enbanc.coordinator.engine import Engine
+    from enbanc.coordinator.firms.panel import Panel
 
     sound = dict(vars(Engine))
 
@@ -60,6 +62,7 @@ def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
     }
     for name, method in (about_a_link | {"__init__": create, "attach": attach, "step": step}).items():
         patch(Engine, name, method)
+    Panel.standing = lambda _: Counter()  # The status would crash on the missing firm, and so hide it.
 
 
 def coordinator_is_not_fenced(patch: Patch) -> None:
