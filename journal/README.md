@@ -177,13 +177,13 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [real-long-contracts](real-long-contracts.md) | 30,000 tokens, parking and kills on real networks |
 | [first-figures](first-figures.md) | The first release's speeds |
 | [second-figures](second-figures.md) | The second release's speeds |
+| [third-figures](third-figures.md) | Runs of 0.3.0, and on the way to 0.4.0 |
 | [round-costs](round-costs.md) | What the fixes of 0.3.0 cost in speed |
 
 ## Checks
 
 | Entry | Records |
 | --- | --- |
-| [third-figures](third-figures.md) | Runs of 0.3.0, and on the way to 0.4.0 |
 | [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs |
 | [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before |
 | [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 |

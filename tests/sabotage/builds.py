@@ -62,7 +62,7 @@ def coordinator_blends_one_firm_too_few(patch: Patch) -> None:
     }
     for name, method in (about_a_link | {"__init__": create, "attach": attach, "step": step}).items():
         patch(Engine, name, method)
-    Panel.standing = lambda _: Counter()  # The status would crash on the missing firm, and so hide it.
+    patch(Panel, "standing", lambda _: Counter())  # It would crash on the missing firm before any token.
 
 
 def coordinator_is_not_fenced(patch: Patch) -> None:
