@@ -2,6 +2,15 @@
 
 Runs of 0.3.0 and of the way to 0.4.0. [Performance](../docs/performance.md) has the conditions and today's figures.
 
+| Case | Source | Slowest 1% | 0.3.0 | Median | First token, p99 | Longest pause, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak`, `large-models` | `249c51a` | 20.14, 20.35, 20.11 | 15.45, 15.47, 15.82, in an earlier series | 23.01, 22.97, 22.94 | 1.22, 1.29, 1.16 s | 1.07, 1.05, 1.04 s |
+| `peak`, `second-drafter`, in turn with that row | `249c51a` | 21.85, 22.46, 22.06 | | 25.51, 25.84, 25.42 | 1.33, 1.22, 1.28 s | 1.00, 0.99, 1.06 s |
+| `peak`, `two-servers` | `9c9989d` | 14.34, 14.13, 13.98 | 8.56, 8.42, 8.27 | 16.14, 16.02, 15.97 | 3.09, 2.15, 1.78 s | 1.35, 1.31, 1.46 s |
+| `workday`, `large-models`, windows of 90 s | `e3bc456` | 13.15, 13.15, 13.48 | 5.83, 6.02, 5.88 | 19.35, 19.72, 19.65 | 1.93, 1.76, 1.78 s | 1.08, 1.17, 1.08 s |
+
+At `bca28454`, on another host, `workday` gave 11.29, 12.23 and 12.86. The gateway's admission and the changes for [five times the load](five-times.md) came between.
+
 The opening rush counts for more in a window of 40 s than in the default 90. In one such window at `249c51a`, `workday` gave 12.96 and a median of 19.09.
 With networks of 10, 5 and 0 Gbit/s inside the firms, the slowest 1% of `peak` under `large-models` was 17.6 (on a busy host), 17.3 and 16.0, in single runs of `bb60af4`. [The journal](overload.md#past-capacity-with-24-firms) has the figures past capacity, and for batches.
 
