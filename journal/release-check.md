@@ -9,14 +9,14 @@ A script exits with 0 if its bug is gone, 1 if it shows, and 2 if it could not r
 
 | Bug | Why its script did not pass | Then |
 | --- | --- | --- |
-| STOP-21 | After the coordinator's crashes, writing fell below a quarter of its rate, and 100 sessions were moved 500 times as `slow`. The machine was loaded, and the cause was not traced. | A second run did not get as far as the fault. A third exited with 2. |
+| STOP-21 | After the coordinator's crashes, writing fell below a quarter of its rate, and 100 sessions were moved 500 times as `slow`. The machine was loaded, and the cause was not traced. | Two more runs, at loads above 60, did not get as far as the fault. |
 | WRONG-18, a long prompt | It waits for `paused`, which no longer covers a firm that is reading. | No copy was run. |
-| WRONG-18, a hung model | With a firm whose passes take 35 s, the session did not show `paused` in 120 s. | Not traced. |
+| WRONG-18, a hung model | With a firm whose passes take 35 s, the session did not show `paused` in 120 s. | In a probe that was cut short, the session showed `running` with `place` 1, and named no firm. |
 | LEAK-11 | It needs a request that waits for a place, and a session is now created at once as `queued`. | No copy was run. |
-| LEAK-10 | A module has moved. | A copy with the new imports did not finish. |
-| LEAK-16 | The same | The copy did not finish. |
-| STOP-9 | The same | The copy did not finish. |
-| OTHER-7 | The same | The copy did not finish. |
+| LEAK-10 | A module has moved. | No copy was run. |
+| LEAK-16 | The same | No copy was run. |
+| STOP-9 | The same | No copy was run. |
+| OTHER-7 | The same | No copy was run. |
 
 ## Upgrading from e57d2b1
 
