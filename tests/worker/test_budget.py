@@ -5,7 +5,7 @@ import pytest
 
 from enbanc.tuning import Tuning
 from enbanc.worker.budget import Budget
-from enbanc.worker.effort import Effort
+from enbanc.worker.effort import Effort, reading
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
 
@@ -56,6 +56,16 @@ def test_the_meter_finds_the_cost_of_a_token_despite_stalls():
     for number, tokens in enumerate(rng.integers(1000, 4000, 48)):
         meter.record(Effort(tokens), 0.02 + tokens * 1e-5 + 0.5 * (number % 10 == 0))
     assert meter.token_s == pytest.approx(1e-5)
+
+
+@pytest.mark.parametrize("before", [3, 30, 300])
+def test_a_stall_in_the_only_long_read_does_not_make_tokens_look_cheap(before):
+    meter, rng = Meter(4096), np.random.default_rng(0)
+    for number, (tokens, length) in enumerate(rng.integers(500, 1500, (before + 60, 2))):
+        effort = reading(4500, 8000) if number == before else Effort(tokens, 100_000, length * tokens)
+        meter.record(effort, 0.02 + effort.tokens * 60e-6 + rng.uniform(0, 1e-3) + 0.8 * (number == before))
+        if number >= before + 10:
+            assert meter.token_s == pytest.approx(60e-6, rel=0.1)
 
 
 def test_a_pass_waits_briefly_for_another_coordinator_and_not_at_all_once_it_has_gone():

@@ -12,12 +12,25 @@ _PASSES = 48
 _FEWEST_PAIRS = 16
 _HISTORY = 256
 """The passes from which the costs of long texts are learnt."""
+_LATE_WEIGHT = 0.05
+"""Of a pass that outlasts its forecast, against one that beats it. A stall can only add time."""
+_TELLING = 0.02
+"""Those costs are learnt again from any pass of which they claim this share, so no wrong one can last."""
 _MEMORY_S, _SLIGHT_S = 3.0, 1e-3
 
 
 @kernel
-def _measure(sizes: F64, seconds: F64) -> tuple[float, float, float, bool]:
-    """The median slope between pairs of passes (Theil-Sen) takes no notice of stalls."""
+def _measure(rows: F64, lasted_s: F64, costs: F64, passes: int) -> tuple[float, float, float, bool]:
+    """From the latest passes, less what their texts' length cost.
+
+    The median slope between pairs of them (Theil-Sen) takes no notice of stalls.
+    """
+    sizes, seconds = np.empty(min(passes, _PASSES)), np.empty(min(passes, _PASSES))
+    for age in range(len(sizes)):
+        at, texts_s = (passes - 1 - age) % _HISTORY, 0.0
+        for part in range(2, len(costs)):
+            texts_s += rows[at, part] * costs[part]
+        sizes[age], seconds[age] = rows[at, 1], max(lasted_s[at] - texts_s, lasted_s[at] / 16)
     apart, at_most = max(sizes.std(), sizes.mean() / 16), np.inf
     slopes, pairs = np.empty(len(sizes) ** 2), 0
     for one in range(len(sizes)):
@@ -33,7 +46,7 @@ def _measure(sizes: F64, seconds: F64) -> tuple[float, float, float, bool]:
 
 @kernel
 def _fit(rows: F64, seconds: F64, costs: F64) -> None:
-    """Move `costs` to where the absolute errors are least, which stalls do not sway, with none below 0."""
+    """Move `costs` to those of the quickest passes (quantile regression), with none below 0."""
     columns = len(costs)
     for _ in range(4):
         gram, moments = np.zeros((columns, columns)), np.zeros(columns)
@@ -41,7 +54,7 @@ def _fit(rows: F64, seconds: F64, costs: F64) -> None:
             error_s = seconds[at]
             for one in range(columns):
                 error_s -= row[one] * costs[one]
-            weight = 1 / max(abs(error_s), seconds[at] / 100, 1e-9)
+            weight = (_LATE_WEIGHT if error_s > 0 else 1) / max(abs(error_s), seconds[at] / 100, 1e-9)
             for one in range(columns):
                 moments[one] += weight * row[one] * seconds[at]
                 for other in range(columns):
@@ -74,7 +87,6 @@ class Meter:
         self._rows, self._seconds, self._passes = np.ones((_HISTORY, 5)), np.zeros(_HISTORY), 0
         self._costs = np.zeros(5)
         """A pass's fixed time, and then those of an effort."""
-        self._sizes, self._plain_s = np.zeros(_PASSES), np.zeros(_PASSES)
         self.writing_s = 0.0
         """The mean length of the latest passes that wrote."""
         self._diverted_s = self._busy_s = 0.0
@@ -101,14 +113,10 @@ class Meter:
         return max(plain_s, 0) + effort.lasts_s(self.each_s)
 
     def record(self, effort: Effort, lasted_s: float) -> None:
-        row, recent, self._passes = self._passes % _HISTORY, self._passes % _PASSES, self._passes + 1
-        known = slice(self._passes)
+        row, self._passes = self._passes % _HISTORY, self._passes + 1
         self._rows[row, 1:], self._seconds[row] = effort, lasted_s
-        self._sizes[recent], self._plain_s[recent] = effort.tokens, lasted_s
-        if effort.pairs > effort.tokens * self._long:
-            _fit(self._rows[known], self._seconds[known], self._costs)
+        if effort.pairs > effort.tokens * self._long or effort.lasts_s(self.each_s) > _TELLING * lasted_s:
+            _fit(self._rows[: self._passes], self._seconds[: self._passes], self._costs)
             self.each_s = Effort(0, *self._costs[2:].tolist())
-        if any(self.each_s):
-            self._plain_s[recent] = max(lasted_s - effort.lasts_s(self.each_s), lasted_s / 16)
-        measured = _measure(self._sizes[known], self._plain_s[known])
+        measured = _measure(self._rows, self._seconds, self._costs, self._passes)
         self.usual_s, self._usual_tokens, self.token_s, self.is_sure = measured
