@@ -64,7 +64,7 @@ def test_a_stall_in_the_only_long_read_does_not_make_tokens_look_cheap(before):
     for number, (tokens, length) in enumerate(rng.integers(500, 1500, (before + 60, 2))):
         effort = reading(4500, 8000) if number == before else Effort(tokens, 100_000, length * tokens)
         meter.record(effort, 0.02 + effort.tokens * 60e-6 + rng.uniform(0, 1e-3) + 0.8 * (number == before))
-        if number >= before + 10:
+        if number >= 30:
             assert meter.token_s == pytest.approx(60e-6, rel=0.1)
 
 

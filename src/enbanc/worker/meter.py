@@ -12,7 +12,7 @@ _PASSES = 48
 _FEWEST_PAIRS = 16
 _HISTORY = 256
 """The passes from which the costs of long texts are learnt."""
-_LATE_WEIGHT = 0.05
+_LATE_WEIGHT = 0.3
 """Of a pass that outlasts its forecast, against one that beats it. A stall can only add time."""
 _TELLING = 0.02
 """Those costs are learnt again from any pass of which they claim this share, so no wrong one can last."""
@@ -46,7 +46,10 @@ def _measure(rows: F64, lasted_s: F64, costs: F64, passes: int) -> tuple[float, 
 
 @kernel
 def _fit(rows: F64, seconds: F64, costs: F64) -> None:
-    """Move `costs` to those of the quickest passes (quantile regression), with none below 0."""
+    """Move `costs` to where the errors are least, with none below 0.
+
+    Each counts as a share of its pass, or one stall in a long read would outweigh many sound passes.
+    """
     columns = len(costs)
     for _ in range(4):
         gram, moments = np.zeros((columns, columns)), np.zeros(columns)
@@ -54,7 +57,8 @@ def _fit(rows: F64, seconds: F64, costs: F64) -> None:
             error_s = seconds[at]
             for one in range(columns):
                 error_s -= row[one] * costs[one]
-            weight = (_LATE_WEIGHT if error_s > 0 else 1) / max(abs(error_s), seconds[at] / 100, 1e-9)
+            lasted_s = max(seconds[at], 1e-6)
+            weight = (_LATE_WEIGHT if error_s > 0 else 1) / lasted_s / max(abs(error_s), lasted_s / 100)
             for one in range(columns):
                 moments[one] += weight * row[one] * seconds[at]
                 for other in range(columns):
