@@ -118,3 +118,28 @@ def test_sessions_that_stand_are_put_to_a_firm_unless_it_is_reading(
 def test_a_firm_that_reads_a_contract_again_is_not_said_to_stall() -> None:
     found, _ = judged(lambda n: moment(n, [server("a"), server("b", read_apart=n)], {"b": 0.9}))
     assert found and (found.firm, found.limit) == ("b", "compute")
+
+
+@pytest.mark.parametrize(
+    ("views", "said"),
+    [
+        ([(0.9, False), (0, False)], ""),
+        ([(0.9, False), (0.8, False)], "80%"),
+        ([(0.9, False), (0, True)], "90%"),
+        ([(0.9, False), (0, None)], "90%"),
+        ([(0.4, True), (0.4, True)], ""),
+    ],
+)
+def test_a_server_is_mute_only_if_no_coordinator_that_listens_hears_it(
+    views: list[tuple[float, bool | None]], said: str
+) -> None:
+    """A view is a share of silence, and whether the link rests, or None if there is no link."""
+
+    def seen(n: int, number: int, share: float, rests: bool | None) -> Status:
+        found = moment(n, [server("a"), *[server("a", 1, rests=bool(rests))] * (rests is not None)], {})
+        found.coordinator, found.spent.mute = f"c{number}", {"a/1": n * share} if share else {}
+        return found
+
+    recent = Recent([[seen(n, number, *view) for number, view in enumerate(views)] for n in (10, 20)])
+    details = [each.detail for each in slow_parts(recent, "a")]
+    assert details == [f"Nothing came from a/1 for {said} of the time."] * bool(said)

@@ -62,7 +62,7 @@ class Spent(msgspec.Struct):
     firms: dict[str, float] = {}
     """These two are the sums of its sessions' accounts."""
     mute: dict[str, float] = {}
-    """For each server, its silences that were longer than a heartbeat."""
+    """For each server, its silences that were longer than a heartbeat, while its link did not rest."""
     gateways: dict[str, float] = {}
     """For each gateway the same, and the time for which it was fully busy."""
     second_drafter: float = 0.0
@@ -109,6 +109,8 @@ class ServerStatus(msgspec.Struct, gc=False):
     """How much longer one more token makes its pass, or 0 if it has not measured that."""
     read_apart: int = 0
     """The part of `read` that was long texts."""
+    rests: bool = False
+    """Whether its link is idle by agreement, and so shows neither that it runs nor that it stalls."""
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):

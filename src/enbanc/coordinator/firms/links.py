@@ -373,6 +373,10 @@ class Downlink(Channel[FromWorker]):
         well_at = min([panel.well_at(seat) for panel, seat in self._lanes.values()])
         return "serving" if time.monotonic() - well_at < SILENCE_S else "silent"
 
+    @property
+    def rests(self) -> bool:
+        return self._report.rests
+
     def status(self, *, with_offers: bool = True) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
@@ -412,6 +416,7 @@ class Downlink(Channel[FromWorker]):
             false_alarms=report.false_alarms,
             release=hello.release,
             lacks=sorted(all_but(self.capabilities)),
+            rests=self.rests,
         )
 
     def _cover(self) -> Cover:

@@ -28,7 +28,7 @@ _SAMPLE_S = 0.1
 _MANY = 50
 """With so many sessions a coordinator's time is dear, and it takes half as many samples."""
 _MUTE_S = 0.65
-"""A server or gateway that runs, and whose link works, is heard at least twice a second."""
+"""A server or gateway that runs, and whose link works, is heard twice a second unless that link rests."""
 _LONG_WRITE_S = 0.15
 _NAMES = [cause.name.lower() for cause in Cause]
 _log = structlog.get_logger()
@@ -86,7 +86,7 @@ class Timekeeper:
             self._woke_at = now
         since = now - _MUTE_S if self._woke_at < now - _MUTE_S else -np.inf
         for (firm, number), server in self._links.servers.items():
-            if server.alive_at < since:
+            if not server.rests and server.alive_at < since:
                 _add(spent.mute, [(f"{firm}/{number}", self._mute_s(server.alive_at, now))])
         gateways = {}
         for gateway, heard_at, is_busy in self._audience.gateways(now):

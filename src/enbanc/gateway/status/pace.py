@@ -38,9 +38,10 @@ class Recent:
         self.writing_s: _Sums = defaultdict(float)
         """Both by coordinator."""
         self.firms: _Sums = defaultdict(float)
-        self.mute: _Sums = defaultdict(float)
+        self.mute: dict[str, float] = {}
+        """Each server's share of the time, at the coordinator that heard it best."""
         self.gateways: _Sums = defaultdict(float)
-        """These two are shares of the time, at the coordinator with the worst view."""
+        """Each one's share of the time, at the coordinator with the worst view."""
         self.delays: defaultdict[tuple[str, int], _Sums] = defaultdict(lambda: defaultdict(float))
         self.second_drafters: dict[str, float] = {}
         """By coordinator, the share of the time for which it was late."""
@@ -60,13 +61,11 @@ class Recent:
         for firm, seconds in _growth(before.firms, after.firms):
             self.firms[firm] += seconds
             self.writing_s[name] += seconds
-        for shares, *ends in (
-            (self.mute, before.mute, after.mute),
-            (self.gateways, before.gateways, after.gateways),
-        ):
-            for part, seconds in _growth(*ends):
-                shares[part] = max(shares[part], min(seconds / (after.seconds - before.seconds), 1))
         span_s = after.seconds - before.seconds
+        for gateway, seconds in _growth(before.gateways, after.gateways):
+            self.gateways[gateway] = max(self.gateways[gateway], min(seconds / span_s, 1))
+        for part, seconds in _silences(first, last).items():
+            self.mute[part] = min(self.mute.get(part, 1), seconds / span_s)
         self.second_drafters[name] = (after.second_drafter - before.second_drafter) / span_s
         silent = {firm for firms in last.silent.values() for firm in firms}
         self.standing.update({firm: count for firm, count in last.standing.items() if firm not in silent})
@@ -183,11 +182,22 @@ def _slow_twins(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
             continue
         name = _name(server)
         usual_s = min((answers[twin] for twin in twins if twin in answers), default=None)
-        if (share := recent.mute[name]) >= _SHARE:
+        if (share := recent.mute.get(name, 0)) >= _SHARE:
             yield Slow("server", name, f"Nothing came from {name} for {share:.0%} of the time.")
         elif usual_s is not None and answers.get(server, 0) >= _SLOWER_THAN_TWINS * usual_s + _LEAST_EXCESS_S:
             times = f"{1000 * answers[server]:,.0f} ms, and a twin's {1000 * usual_s:,.0f} ms"
             yield Slow("server", name, f"The answers of {name} take {times}.")
+
+
+def _silences(first: Status, last: Status) -> dict[str, float]:
+    """In seconds, for each server that this coordinator was listening for."""
+    found = {name: seconds for name, seconds in _growth(first.spent.mute, last.spent.mute) if seconds}
+    for server in last.servers:
+        if server.rests:
+            found.pop(f"{server.firm}/{server.server}", None)
+        else:
+            found.setdefault(f"{server.firm}/{server.server}", 0)
+    return found
 
 
 def _all_s(causes: _Sums, writing_s: float) -> float:
