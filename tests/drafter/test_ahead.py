@@ -153,3 +153,17 @@ def test_a_pass_is_sized_by_its_measured_time_and_reads_a_long_prompt_in_parts()
 
     assert largest(1e-3) < 30
     assert largest(3e-6) >= 306
+
+
+def test_a_session_is_unguessed_until_its_prompt_is_read_and_not_once_it_has_ended() -> None:
+    rig, shares = Ahead(Watched(0.7), passes=0, cost=Cost(6e-3, 1e-3)), []
+    rig.engine.open("s", [1, *range(3, 53)] * 6, 0, SETTINGS, 0)
+    while rig.engine.sessions:
+        rig.rounds(most=1)
+        rig.step()
+        for _ in range(4):
+            rig.draft()
+        shares.append(rig.remote.take_unguessed())
+        assert not rig.remote.owes
+    assert shares[:3] == [1, 1, 1]
+    assert len(shares) > 8 and not any(shares[6:])

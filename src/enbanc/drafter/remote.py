@@ -8,7 +8,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import I64, Lists, Records
 from enbanc.drafter.index import Index, claim, find
-from enbanc.drafter.messages import GUESS, GUESSES, Brief, Guesses, Hello
+from enbanc.drafter.messages import GUESS, GUESSES, SESSION, Brief, Guesses, Hello
 from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
 
@@ -18,6 +18,8 @@ _MOST_UNHEARD = 8 << 20
 """The bytes of briefs that may wait for a slow or frozen drafter."""
 _MOST_UNTAKEN = 8
 """The passes whose guesses may wait to be shown to the other drafter."""
+_MOST_REMEMBERED = 128
+"""About as many briefs as are ever sent between two calls of `take_unguessed`."""
 _GUESSES = msgspec.msgpack.Decoder(Guesses)
 
 
@@ -54,6 +56,8 @@ class Remote:
         self._ended: deque[tuple[int, int]] = deque()
         """The bytes sent up to each session's end, and its handle. Guesses come until that is heard."""
         self._untaken: deque[bytes] = deque(maxlen=_MOST_UNTAKEN)
+        self._told: deque[tuple[bytes, list[int]]] = deque(maxlen=_MOST_REMEMBERED)
+        """The sessions that the latest briefs changed and ended."""
 
     @property
     def owes(self) -> bool:
@@ -68,6 +72,7 @@ class Remote:
         payload = msgspec.msgpack.encode(brief)
         self._sent += len(payload)
         self._send(payload)
+        self._told.append((brief.sessions, brief.ended))
 
     def forget(self, handle: int) -> None:
         self.tell(Brief(ended=[handle]))
@@ -94,6 +99,16 @@ class Remote:
         guesses = b"".join(self._untaken)
         self._untaken.clear()
         return guesses
+
+    def take_unguessed(self) -> float:
+        """Of the sessions that have changed since the last call, the share whose next token has no guess."""
+        rows = np.frombuffer(b"".join(sessions for sessions, _ in self._told), SESSION)
+        ended = {handle for _, handles in self._told for handle in handles}
+        self._told.clear()
+        latest = {handle: row for row, handle in enumerate(rows["handle"].tolist()) if handle not in ended}
+        rows = rows[list(latest.values())]
+        digests = rows["digest"][rows["size"] < rows["horizon"]]
+        return float(np.mean(np.diff(self.lists(digests).ends) == 0)) if len(digests) else 0.0
 
     def lists(self, digests: I64) -> Lists:
         """Its guesses after those prefixes, best first. A list that has not come is empty."""

@@ -22,6 +22,7 @@ _LONGEST_REST_S = 60.0
 """A process that keeps dying is started ever less often, and at last once in this time."""
 _LATE_S = 0.15
 """By then the firms have usually answered for the position themselves."""
+_MOST_UNGUESSED = 0.5
 _log = structlog.get_logger()
 
 
@@ -35,8 +36,15 @@ class DrafterFolder:
         self._first: Model | DrafterProcess | None = self._load()
 
     def is_late(self, now: float) -> bool:
-        """Whether sessions are going without a drafter's guesses, because it is slow, frozen or dead."""
-        return self._is_dead or any(now - each.owed_since > _LATE_S for each in self._running.values())
+        """Whether sessions are going without a drafter's guesses, because it is slow, frozen or dead.
+
+        One that is overloaded still answers promptly, but not about the tokens that sessions need next.
+        """
+        late = [
+            each.remote.take_unguessed() > _MOST_UNGUESSED or now - each.owed_since > _LATE_S
+            for each in self._running.values()
+        ]
+        return self._is_dead or any(late)
 
     async def watch(self, use: Callable[[Drafter], None], on_guesses: Callable[[], None]) -> NoReturn:
         """Pass on each new drafter once its files have stopped changing. One that will not load is logged."""
