@@ -11,6 +11,7 @@ from enbanc.domain.health import Pace, Slow
 from enbanc.gateway.status.pace import Recent, pace, slow_parts
 from enbanc.wire.feed import Delays, ServerStatus, Spent, Status
 from enbanc.wire.link import ServerReport
+from enbanc.wire.twins import LinkFault
 from tests.gateway.test_status import server, status
 
 
@@ -143,3 +144,26 @@ def test_a_server_is_mute_only_if_no_coordinator_that_listens_hears_it(
     recent = Recent([[seen(n, number, *view) for number, view in enumerate(views)] for n in (10, 20)])
     details = [each.detail for each in slow_parts(recent, "a")]
     assert details == [f"Nothing came from a/1 for {said} of the time."] * bool(said)
+
+
+@pytest.mark.parametrize(
+    ("fault", "twin", "said"),
+    [
+        ("slow", "well", "The link between a/0 and a/1 is slow or full"),
+        ("cut", "well", "The link between a/0 and a/1 is down"),
+        ("cut", "gone", ""),
+        ("cut", "new", ""),
+        ("slow", "mute", "Nothing came from a/1 for 100% of the time"),
+        ("slow", "slow", "The answers of a/1 take 500 ms, and a twin's 50 ms"),
+    ],
+)
+def test_a_link_between_twins_is_blamed_only_if_both_are_well(fault: LinkFault, twin: str, said: str) -> None:
+    def at(n: int) -> Status:
+        servers = [server("a", delays=worked(n), twin_faults={1: fault})]
+        if twin != "gone" and (twin, n) != ("new", 10):
+            servers.append(server("a", 1, delays=worked(n, 0.5 if twin == "slow" else 0.05)))
+        found = moment(n, servers, {})
+        found.spent.mute = {"a/1": n * (twin == "mute")}
+        return found
+
+    assert [each.detail.partition(".")[0] for each in judged(at)[1]] == [said] * bool(said)

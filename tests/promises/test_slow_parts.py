@@ -25,6 +25,7 @@ from enbanc.lab.conditions import Conditions, Drafter, Firm
 from enbanc.lab.home import Home
 from enbanc.wire import address
 from tests.promises.test_drafter_faults import drafters
+from tests.promises.test_twin_links import SESSIONS, interposed
 from tests.promises.witness import PATIENCE_S, Json, Witness, frozen_node, request, until
 
 pytestmark = pytest.mark.heavy
@@ -221,6 +222,42 @@ async def test_the_status_names_each_part_that_is_frozen_throttled_slowed_or_ove
             for culprit, overload in overloads.items():
                 await assert_named(cluster, culprit, "overloaded", overload)
             await assert_named(cluster, "second_drafter coordinator-0", "dead", keep_killing)
+
+
+def short_draft(prompt: int, number: int) -> Json:
+    return request(number, prompt=[1000 + number, *range(1000, 1000 + prompt)], max_tokens=20)
+
+
+@pytest.mark.parametrize("part", ["drafter", "second_drafter"])
+async def test_the_status_names_a_drafter_that_answers_promptly_but_has_too_much_to_read(
+    start_cluster: Callable[..., Cluster], part: str
+) -> None:
+    first, second = (Drafter("trigram", 6, 300 * (part == each)) for each in ("drafter", "second_drafter"))
+    conditions = Conditions((Firm(pass_ms=60),) * 3, drafter=first, second_drafter=second)
+    cluster = start_cluster(conditions, queue=False)
+    async with meanwhile(partial(keep_writing, cluster, 2, partial(request, max_tokens=200))):
+        overload = partial(keep_writing, cluster, 12, partial(short_draft, 1000))
+        await assert_named(cluster, f"{part} coordinator-0", "overloaded", overload)
+
+
+async def test_the_status_names_a_link_between_twins_that_is_overloaded_throttled_or_cut(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    """Without drafts, the sessions' own tokens fill at most a third of that link."""
+    twins, other = Firm(pass_ms=60, servers=2, state_kib=128, lan_gbit_s=2), Firm(pass_ms=60)
+    cluster = start_cluster(Conditions((twins, other, other)), "--draft-tokens", "0", queue=False)
+    async with (
+        interposed(cluster, 0) as lan,
+        meanwhile(partial(keep_writing, cluster, SESSIONS, partial(request, max_tokens=2000))),
+    ):
+        link = Switch(partial(lan.suffer, "cut"), partial(lan.suffer, ""))
+        faults: dict[str, Fault] = {
+            "overloaded": partial(keep_writing, cluster, 12, partial(short_draft, 4000)),
+            "throttled": partial(link.cycle, 0.87, 0.13),
+            "cut": partial(link.cycle, 3600, 0),
+        }
+        for how, fault in faults.items():
+            await assert_named(cluster, "twins firm-00", how, fault)
 
 
 async def test_a_long_reading_blames_nobody_and_a_draft_cancelled_in_a_freeze_blames_its_firm(

@@ -76,9 +76,9 @@ class Pace(msgspec.Struct, frozen=True, kw_only=True):
 class Slow(msgspec.Struct, frozen=True):
     """A part that is slow."""
 
-    part: Literal["firm", "server", "coordinator", "drafter", "second_drafter", "gateway", "store"]
+    part: Literal["firm", "server", "twins", "coordinator", "drafter", "second_drafter", "gateway", "store"]
     name: str
-    """A drafter has its coordinator's."""
+    """A drafter has its coordinator's, and the links between twins have their firm's."""
     detail: str
     """Sentences that name it, and give the evidence."""
 

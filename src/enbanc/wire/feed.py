@@ -13,6 +13,7 @@ from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
 from enbanc.wire.reuse import CacheUse
 from enbanc.wire.spans import Span
+from enbanc.wire.twins import LinkFault
 
 SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
@@ -111,6 +112,7 @@ class ServerStatus(msgspec.Struct, gc=False):
     """The part of `read` that was long texts."""
     rests: bool = False
     """Whether its link is idle by agreement, and so shows neither that it runs nor that it stalls."""
+    twin_faults: dict[int, LinkFault] = {}
 
 
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):

@@ -15,7 +15,7 @@ from enbanc.wire.hearing import Summons, Testimony
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 from enbanc.wire.texts import Found, Part, Sought
-from enbanc.wire.twins import Twin
+from enbanc.wire.twins import LinkFault, Twin
 
 MAX_MESSAGE = 1 << 20
 MAX_REQUEST = 1 << 30
@@ -157,6 +157,8 @@ class ServerReport(msgspec.Struct, tag=2):
     """Whether it is in a pass that it expected to be long, and that is not overdue."""
     rests: bool = False
     """Whether its next report comes `REST_S` later than usual. Neither end need say anything meanwhile."""
+    twin_faults: dict[Twin, LinkFault] = {}
+    """What is wrong now with its links to its twins."""
 
 
 class Serve(msgspec.Struct, tag=3):

@@ -1,6 +1,6 @@
 """What a firm's servers tell each other, on its own network. No coordinator sees any of it."""
 
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import numpy as np
@@ -29,6 +29,7 @@ RUN = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4"), ("end", "<
 """The states of some tokens, for the asker's slot. The digest is of the whole text up to `end`."""
 
 Twin = Annotated[int, Meta(ge=0, lt=MAX_TWINS)]
+LinkFault = Literal["slow", "cut"]
 _Seconds = Annotated[float, Meta(ge=0, le=3600)]
 if TYPE_CHECKING:
     _Buffer = bytes | memoryview

@@ -37,12 +37,14 @@ class Window:
         self._marks.append((now, amount, self._unacknowledged >= self.size / 2))
         self._unmarked -= amount
 
-    def acknowledge(self, now: float) -> None:
+    def acknowledge(self, now: float) -> float:
+        """Returns how long the mark took."""
         if not self._marks:
-            return
+            return 0.0
         marked_at, amount, in_full_use = self._marks.popleft()
         took_s = max(now - marked_at, 1e-6)
         self._unacknowledged, self._quickest_s = self._unacknowledged - amount, min(self._quickest_s, took_s)
         if in_full_use:
             growth = min(max((self._quickest_s + self._target_s) / took_s - 1, -0.5), 1)
             self.size = min(max(self.size + growth * amount, self._least), self._most)
+        return took_s

@@ -307,6 +307,7 @@ class Worker:
         self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
         self._report.load, self._report.taken = self.scorer.load, self.scorer.exchange.taken
         self._report.alarms, self._report.false_alarms = self.twins.alarms, self.twins.false_alarms
+        self._report.twin_faults = self.twins.faults()
         self._report.in_long_pass = time.monotonic() < self._long_pass_until
         for uplink in self._uplinks():
             uplink.report(self._report, self._pacer.shortest_s)

@@ -417,6 +417,7 @@ class Downlink(Channel[FromWorker]):
             release=hello.release,
             lacks=sorted(all_but(self.capabilities)),
             rests=self.rests,
+            twin_faults=report.twin_faults,
         )
 
     def _cover(self) -> Cover:

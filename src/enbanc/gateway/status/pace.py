@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 
 from enbanc.domain.health import Limit, Pace, Slow
 from enbanc.wire.feed import STANDING_S, Status
+from enbanc.wire.twins import LinkFault
 
 EVERY_S, KEEP = 1.0, 6
 """How often a gateway keeps the coordinators' statuses for `Recent`, and how many."""
@@ -27,6 +28,7 @@ _LIMITS: dict[Limit, str] = {
     "link": "sending them over its link",
     "distance": "the round trip",
 }
+_FAULTS: dict[LinkFault, str] = {"slow": "is slow or full", "cut": "is down"}
 _Sums = defaultdict[str, float]
 
 
@@ -48,6 +50,8 @@ class Recent:
         self.standing = Counter[str]()
         self.reading: set[str] = set()
         """The firms that have a new server, or read long texts, or short ones for much of the time."""
+        self.twin_faults: dict[tuple[str, int], dict[int, LinkFault]] = {}
+        """Of each server that served both at the first moment and at the last."""
         for last in moments[-1]:
             own = [each for moment in moments for each in moment if each.coordinator == last.coordinator]
             first = next(each for each in own if each.spent.seconds <= last.spent.seconds)  # or it restarted
@@ -75,6 +79,8 @@ class Recent:
             read_s = (server.read - then.read) * server.token_s if then else span_s
             if read_s >= _READING_SHARE * span_s or (then and server.read_apart > then.read_apart):
                 self.reading.add(server.firm)
+            if then and then.state == server.state == "serving":
+                self.twin_faults.setdefault((server.firm, server.server), {}).update(server.twin_faults)
             delays = then.delays if then else None
             start = asdict(delays) if delays and delays.samples <= server.delays.samples else {}
             for part, amount in _growth(start, asdict(server.delays)):
@@ -123,7 +129,9 @@ def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
     for name, share in sorted(recent.gateways.items()):
         if share >= _SHARE:
             yield Slow("gateway", name, f"{name} was unresponsive or fully busy {share:.0%} of the time.")
-    yield from _slow_twins(recent, set(firms).difference(each.firm for each in awaited))
+    servers, named = list(_slow_twins(recent, firms)), {each.firm for each in awaited}
+    yield from (each for each in servers if each.name.rpartition("/")[0] not in named)
+    yield from _slow_links(recent, firms, {each.name for each in servers})
 
 
 def _holding_up(recent: Recent, firms: Collection[str]) -> Iterator[Pace]:
@@ -174,7 +182,7 @@ def _fullest(recent: Recent, firms: Collection[str]) -> Pace | None:
 
 
 def _slow_twins(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
-    """Of firms that hold nobody up much, since their other servers have most sessions."""
+    """Their firms may hold nobody up much, since their other servers have most sessions."""
     answers = {server: sum(parts.values()) for server, parts in recent.answers().items()}
     for server in sorted(recent.delays):
         twins = [each for each in recent.delays if each[0] == server[0] and each != server]
@@ -187,6 +195,25 @@ def _slow_twins(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
         elif usual_s is not None and answers.get(server, 0) >= _SLOWER_THAN_TWINS * usual_s + _LEAST_EXCESS_S:
             times = f"{1000 * answers[server]:,.0f} ms, and a twin's {1000 * usual_s:,.0f} ms"
             yield Slow("server", name, f"The answers of {name} take {times}.")
+
+
+def _slow_links(recent: Recent, firms: Collection[str], slow_servers: Collection[str]) -> Iterator[Slow]:
+    """A link is blamed only if both its servers are well. Each firm gets one line."""
+    well = {
+        server
+        for server in recent.twin_faults
+        if _name(server) not in slow_servers and recent.mute.get(_name(server), 0) < _SHARE / 2
+    }
+    links: defaultdict[str, dict[str, LinkFault]] = defaultdict(dict)
+    for firm, number in sorted(well):
+        for twin, fault in recent.twin_faults[firm, number].items():
+            if firm in firms and (firm, twin) in well:
+                links[firm][" and ".join(f"{firm}/{end}" for end in sorted((number, twin)))] = fault
+    for firm, faults in links.items():
+        (ends, fault), *others = faults.items()
+        more = f", and {len(others)} more of that firm's cannot keep up" * bool(others)
+        said = f"The link between {ends} {_FAULTS[fault]}{more}."
+        yield Slow("twins", firm, f"{said} Copies are late, or their texts are read twice.")
 
 
 def _silences(first: Status, last: Status) -> dict[str, float]:

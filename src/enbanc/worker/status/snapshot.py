@@ -6,6 +6,7 @@ from typing import Literal, get_args
 import msgspec
 
 from enbanc.wire.link import Cover
+from enbanc.wire.twins import LinkFault
 from enbanc.worker.status.timesheet import Activity
 
 Stopping = Literal["unused", Cover, "unknown"]
@@ -42,6 +43,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     total_s: dict[Activity, float]
     recent_s: dict[Activity, float]
     expires_at: float
+    twin_faults: dict[int, LinkFault] = {}
     stopping: Stopping = "unknown"
 
     @property

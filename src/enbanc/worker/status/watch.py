@@ -81,4 +81,5 @@ class Watch:
             total_s=worker.timesheet.totals(now),
             recent_s=worker.timesheet.recent(now),
             expires_at=worker.credentials.identity.expires_at,
+            twin_faults=report.twin_faults,
         )

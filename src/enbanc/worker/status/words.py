@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from enbanc.wire.twins import LinkFault
 from enbanc.worker.status.snapshot import Snapshot, Stopping
 from enbanc.worker.status.timesheet import Activity
 
@@ -13,6 +14,7 @@ _ACTIVITIES: dict[Activity, str] = {
     "other": "messages, evaluations and upkeep",
     "idle": "idle",
 }
+_FAULTS: dict[LinkFault, str] = {"slow": "Its states are slow to reach", "cut": "It has no link to"}
 _STOPPING: dict[Stopping, str] = {
     "unused": "It can be stopped: no coordinator is using it.",
     "covered": "It can be stopped: after SIGTERM it answers until your other servers have its sessions.",
@@ -26,6 +28,8 @@ _STOPPING: dict[Stopping, str] = {
 def describe(now: Snapshot) -> Iterator[str]:
     state = "is stopping" if now.leaving else "is serving" if now.coordinators else "is not in use"
     yield f"{now.firm}/{now.server} {state}. Coordinators: {now.coordinators}. Release: {now.release}."
+    for twin, fault in now.twin_faults.items():
+        yield f"{_FAULTS[fault]} {now.firm}/{twin}."
     yield f"\nIts time in the last {(whole_s := sum(now.recent_s.values())):.0f} s"
     for activity, words in _ACTIVITIES.items():
         yield f"  {now.recent_s[activity] / whole_s:4.0%}  {words}"

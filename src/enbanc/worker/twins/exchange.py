@@ -24,6 +24,7 @@ from enbanc.worker import containment
 from enbanc.worker.cache import Chore
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.twins import books
+from enbanc.worker.twins.transit import Transit
 
 _UNIT_BYTES = 128 << 10
 """A window counts a token once for each of these, so at most 3 GiB is on its way to a twin."""
@@ -43,6 +44,7 @@ _PRESSING = 2048
 @dataclass(slots=True, eq=False)
 class _Twin:
     window: Window = field(default_factory=lambda: Window(least=256, first=8192, most=24576, target_s=0.3))
+    transit: Transit = field(default_factory=Transit)
     shunned_until: float = -math.inf
     """Its states did not fit the model."""
     its_wants: list[Wants] = field(default_factory=list)
@@ -79,6 +81,10 @@ class Exchange:
     def has_news(self, now: float) -> bool:
         return any(twin.has_news(now) for twin in self._twins.values())
 
+    def slow(self, now: float) -> list[int]:
+        """The twins whose links do not keep up."""
+        return [number for number, twin in self._twins.items() if twin.transit.is_slow(now)]
+
     def link(self, number: int) -> None:
         self._twins[number] = _Twin()
 
@@ -93,7 +99,7 @@ class Exchange:
         twin = self._twins[number]
         twin.its_wants += beat.wants
         for waited_s in beat.taken:  # for a pass, which says nothing of the network
-            twin.window.acknowledge(now - waited_s)
+            twin.transit.note(now - waited_s, twin.window.acknowledge(now - waited_s))
         if any(len(each.wants) % WANT.itemsize for each in beat.wants):
             raise ProtocolError("a twin's request is cut short")
 

@@ -28,7 +28,7 @@ from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.dialling import dial
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Frozen, Linked
-from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Greeting, Parcel
+from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Greeting, LinkFault, Parcel
 from enbanc.worker.twins import bulk
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.port import Port
@@ -95,6 +95,12 @@ class Twins:
                 listener.close()
             for channel in list(self.incoming.values()):
                 channel.close("shutting down")
+
+    def faults(self) -> dict[int, LinkFault]:
+        """By twin. One that is itself down or frozen shows here too, and only coordinators can tell that."""
+        cut = set(range(len(self.config.twins))) - {self.config.server} - self._exchange.linked
+        slow = self._exchange.slow(time.monotonic())
+        return {number: "cut" if number in cut else "slow" for number in sorted([*cut, *slow])}
 
     def deliver(self) -> None:
         """Before a pass is planned."""
