@@ -2,14 +2,18 @@
 
 import asyncio
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from enbanc.coordinator.timing.keeper import Timekeeper
 from enbanc.coordinator.timing.sheet import Moment, Sheet
 from enbanc.domain.settings import Settings
 from enbanc.domain.timing import Cause, itemise
+from enbanc.wire.link import ServerReport
 from enbanc.wire.ticks import nap
+from tests.coordinator.court import HELLO, Court, until
 from tests.engine.rig import Rig
 
 
@@ -46,8 +50,8 @@ def test_a_second_is_put_to_what_the_session_waits_for(has_begun, answering, mut
 async def test_a_loop_is_saturated_only_while_every_turn_has_work():
     async def work():
         while True:
-            until = time.thread_time() + 0.001
-            while time.thread_time() < until:
+            end = time.thread_time() + 0.001
+            while time.thread_time() < end:
                 pass
             await asyncio.sleep(0)
 
@@ -55,3 +59,15 @@ async def test_a_loop_is_saturated_only_while_every_turn_has_work():
     assert (await nap(0.1))[1]
     busy.cancel()
     assert not all([(await nap(0.1))[1] for _ in range(5)])
+
+
+@pytest.mark.parametrize("rests", [False, True])
+async def test_a_silence_counts_unless_the_link_rests(court: Court, rests: bool) -> None:
+    server = await court.join(HELLO)
+    await until(lambda: court.links.servers)
+    [line] = court.links.servers.values()
+    server.send(ServerReport(passes=1, rests=rests))
+    await until(lambda: line.status().passes)
+    keeper = Timekeeper(court.store, court.links, Mock(gateways=lambda _: []), Mock(held=[]), None, None)
+    keeper._sample(time.monotonic() + 3600, 0, Cause.ROUNDS)
+    assert (line.status().rests, "a/0" in keeper.spent.mute) == (rests, not rests)

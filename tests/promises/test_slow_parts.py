@@ -258,6 +258,13 @@ async def test_the_status_names_a_link_between_twins_that_is_overloaded_throttle
         }
         for how, fault in faults.items():
             await assert_named(cluster, "twins firm-00", how, fault)
+        link.off()
+        config = cluster.directory / "config" / "firm-00-0.toml"
+        command = [sys.executable, "-m", "enbanc", "worker", "status", "--config", str(config)]
+        look = partial(subprocess.run, command, capture_output=True)
+        async with asyncio.timeout(PATIENCE_S):
+            while b"It has no link to firm-00/1." not in (await asyncio.to_thread(look)).stdout:
+                await asyncio.sleep(LOOK_S)
 
 
 async def test_a_long_reading_blames_nobody_and_a_draft_cancelled_in_a_freeze_blames_its_firm(

@@ -43,6 +43,17 @@ def _look_up(index: Index, kept: I64, digests: I64) -> Lists:
     return Lists(ends, entries, np.zeros(len(digests)))
 
 
+@kernel
+def _unguessed(index: Index, told: Records, ended: I64) -> float:
+    """Only the last row of each session counts."""
+    seen, sessions, lacking = set(ended), 0, 0
+    for session in told[::-1]:
+        if session["handle"] not in seen and session["size"] < session["horizon"]:
+            sessions, lacking = sessions + 1, lacking + (find(index, session["digest"]) == NONE)
+        seen.add(session["handle"])
+    return lacking / max(sessions, 1)
+
+
 class Remote:
     """Several engines may share one. `send` must not block."""
 
@@ -103,12 +114,9 @@ class Remote:
     def take_unguessed(self) -> float:
         """Of the sessions that have changed since the last call, the share whose next token has no guess."""
         rows = np.frombuffer(b"".join(sessions for sessions, _ in self._told), SESSION)
-        ended = {handle for _, handles in self._told for handle in handles}
+        ended = np.array([handle for _, handles in self._told for handle in handles], np.int64)
         self._told.clear()
-        latest = {handle: row for row, handle in enumerate(rows["handle"].tolist()) if handle not in ended}
-        rows = rows[list(latest.values())]
-        digests = rows["digest"][rows["size"] < rows["horizon"]]
-        return float(np.mean(np.diff(self.lists(digests).ends) == 0)) if len(digests) else 0.0
+        return _unguessed(self._index, rows, ended)
 
     def lists(self, digests: I64) -> Lists:
         """Its guesses after those prefixes, best first. A list that has not come is empty."""

@@ -32,6 +32,7 @@ def warm(second_drafter: bool = False) -> None:
         if second_drafter:
             engine.use_second_drafter(remote)
         remote.receive(msgspec.msgpack.encode(Guesses(0, np.ones(1, GUESS).tobytes())))
+        remote.take_unguessed()
         engine.attach(0, 0, 0, max_entries=64, audits=False)
         engine.limit(0, 1000)
         engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
