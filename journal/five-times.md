@@ -55,4 +55,4 @@ Midway through the last, coordinators lagged 5 to 13 ms and had counted about 30
 ## Not run
 
 Power cuts at this size, 96 firms, and any repeat. Every server still has a link to every coordinator, which is the next thing to redesign.
-At this size the status also said of many working servers that nothing came from them. That is untraced. From the code: a resting link has only 0.15 s to spare before it counts as mute, and the status takes the worst of all coordinators' views.
+At this size the status also said of many working servers that nothing came from them. That is untraced. From the code: a resting link had only 0.15 s to spare before it counted as mute, and the status took the worst of all coordinators' views. [Both are mended](slow-drafts.md#mute-servers).

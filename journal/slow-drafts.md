@@ -32,6 +32,7 @@ It was not measured with 24 firms, where a session costs the loop much more and 
 On PostgreSQL, 30,000 rows that were each updated twice took 254 bytes each with their indexes, or 294 with the largest account, when vacuumed every 1,000 rows. With no vacuum, 20,000 took 346 and 425. The session's own row grows by 8.
 So MessagePack's five bytes for a time became three, exact up to 35 minutes. In the store's test, with 400 sessions open and a vacuum whenever PostgreSQL's defaults call for one, the largest account takes 238 bytes in all.
 With no vacuum at all, the old form took 438 there, and 231 with 60 open. The new form was not measured so, and by arithmetic is still over 300: one statement rewrites every row of a page.
+That 238 was a lucky run. Twelve later ones on PostgreSQL 15, at a load of about 45, gave 276 to 294 ten times, 210 once, and 309 once, which fails the test. Nearly half is the two indexes. The outliers are untraced.
 
 ## What failed
 
@@ -49,7 +50,39 @@ With a load of 50 to 90, each of 24 faults was named in 1.1 to 4.8 s. One later 
 | Either drafter at 300 µs a token, with prompts of about 1,000 tokens one after another | Not in 10 s |
 | A twin, under a storm of `worker status` requests | Not in 10 s |
 
-It was not established whether the last two loads slowed their parts at all, and they are not in the test.
+The drafters were indeed overloaded, as the next section shows. It was not established whether the storm slowed the twin at all.
+
+## An overloaded drafter
+
+A drafter was late if it had sent nothing for 0.15 s. But it sizes its passes to stay short, so with a backlog of prompts it answers promptly and guesses for nobody.
+Now each sample also looks up whether the sessions' next tokens have guesses. These are the shares of samples at which most had none, over 7 s with three firms, for the first and second drafter:
+
+| Their passes, and a token | One session | Four | Twelve, of 1,000-token prompts and 20 tokens |
+| --- | --- | --- | --- |
+| 6 and 20 ms, 3 and 0 µs | 0.01, 0.09 | 0, 0.03 | 0.02, 0 |
+| 6 and 20 ms, 300 µs | 0.04, 0.19 | 0, 0.08 | 1, 1 |
+| 20 and 60 ms, 10 and 0 µs | 0.06, 1 | 0, 0.97 | 0, 0.24 |
+| 100 and 200 ms, 0 | 1, 1 | 1, 1 | 0.73, 0.98 |
+
+Of the ten that are over a third, the old rule named one. In the test, the overloaded drafters were named after 1.0 and 1.3 s.
+With 100 sessions the look-up took 0.56 ms in NumPy, and takes 0.23 ms as a kernel, five times a second. Remembering a brief takes 0.1 µs. A drafter that is called in line pays neither.
+
+At 500 µs a token the second drafter was not named, and rightly: it skips prompts that would take it over 0.5 s.
+
+## The link between twins
+
+No session waits for that link, so no account could show it. The sender already times each parcel for its window, less the wait for the receiver's pass. It now reports a link on which some parcel was over 0.2 s old for 2 of the last 4 s, or that is down.
+A frozen twin looks the same from there, so the status blames the link only if both servers are well. It gives no direction, since acknowledgements come back the other way.
+
+With 32 sessions on 2 Gbit/s, a link that was overloaded by prompts, closed for 87% of the time, or cut was named after 5.6, 4.3 and 4.6 s. Two earlier forms of that test were wrong and the status right: eight sessions send no state, and 32 with drafts fill 1 Gbit/s by themselves.
+Only acknowledged parcels count, so a link on which one takes much over 2 s is named off and on.
+
+On three firms of `large-models` with 60 sessions, 60 looks in about 45 s named neither a drafter nor a link.
+
+## Mute servers
+
+[With 480 servers](five-times.md#not-run) working ones were called mute. The status now takes the best of the coordinators' views. A resting link is no witness either way, or its agreed silence would vouch for a server that stalls.
+That is tested on scripted statuses and on one real link, and not at that size.
 
 ## Sessions that stand
 
