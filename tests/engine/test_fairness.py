@@ -253,3 +253,15 @@ def test_the_last_sessions_of_a_user_whose_debt_still_grows_give_way_too():
         play(rig, 1)
         fewest = min(fewest, 6 - len(rig.engine.held_back))
     assert fewest == 0
+
+
+@pytest.mark.parametrize(("share", "waits"), [(0.12, False), (0.3, True)])
+def test_two_fifths_of_one_coordinator_hold_back_only_a_user_who_is_heavy_in_the_whole_cluster(share, waits):
+    rig = court(tuning=Tuning(least_burst=50, burst_s=0.01, least_earnings=1, round_share=0.2))
+    submit(rig, "abcd", SHORT, max_tokens=390, ignore_eos=True)
+    for _ in range(300):
+        rig.engine.fairness.overhear(Spenders(100, {HEAVY: share}), rig.now)
+        play(rig, 1)
+    submit(rig, "e", SHORT, max_tokens=9)
+    play(rig, 1)
+    assert ("e" in rig.engine.held_back) == waits

@@ -61,6 +61,8 @@ _ALL_HERE = 0.85
 _MODEST_SHARE, _MANY_USERS, _MODEST_BURSTS = 0.2, 16, 4
 """A user who spends less than that share in the whole cluster, among so many, has a burst so many times as
 large. The busiest ordinary one often has far more than her usual share at one coordinator."""
+_MODEST_HERE = 1 / 2
+"""So she may spend this share there. Sessions that wait keep other users' away, and so raise her share."""
 _NOBODY = Spenders(0, {})
 
 _SEAT = np.dtype(
@@ -233,9 +235,11 @@ class Fairness:
     def _burst(self) -> float:
         return max(self._tuning.burst_s * self._recent / _MEMORY_S, self._tuning.least_burst)
 
+    def _is_modest(self, user: int) -> bool:
+        return self._spenders.users >= _MANY_USERS and self._spenders.shares.get(user, 1) < _MODEST_SHARE
+
     def _burst_of(self, user: int) -> float:
-        modest = self._spenders.users >= _MANY_USERS and self._spenders.shares.get(user, 1) < _MODEST_SHARE
-        return self._burst * (_MODEST_BURSTS if modest else 1)
+        return self._burst * (_MODEST_BURSTS if self._is_modest(user) else 1)
 
     def _names_others(self, spenders: Spenders) -> bool:
         """Whether a user here has company in the cluster."""
@@ -303,6 +307,10 @@ class Fairness:
         for user, tokens in spent.items():
             self._pay_for_lists(user, tokens, nodes[user])
         self._level += self._bonus * self._unreviewed  # only if the firms have stayed idle
+        extra = max(_MODEST_HERE - self._share, 0) * self._unreviewed
+        for user in filter(self._is_modest, self._present.keys() - self._hogs):
+            self._accounts[user].clear_at -= extra
+            self._accounts[user].lists_clear_at -= extra
         self._unreviewed = 0
         self._forgive()
         least = self._tuning.least_earnings * min(passed_s, _MEMORY_S)
