@@ -31,7 +31,7 @@ from enbanc.wire.feed import (
 )
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Revocations
-from enbanc.wire.spans import Affinity, Bid, Haunts, Span, choose
+from enbanc.wire.spans import Affinity, Bid, Span, choose
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
@@ -63,7 +63,6 @@ class Feeds:
         """The latest word of each server that serves some coordinator."""
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
-        self.owners = Haunts[str]()
         self.other_versions = OtherVersions()
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._passages = itertools.count()
@@ -151,8 +150,6 @@ class Feeds:
         if feed is None:
             return None
         feed.chosen += 1
-        if affinity:
-            self.owners.note(affinity.position, self.live[feed].coordinator)
         return self.live[feed].coordinator
 
     def nudge(self, session: Session, *, new: bool) -> None:
@@ -212,15 +209,13 @@ class Feeds:
 
         def bid(feed: _Feed) -> Bid:
             status = self.live[feed]
-            span = status.spans.get(roster, Span())
-            return Bid(status.sessions + feed.chosen, status.lag_s, span, status.coordinator)
+            return Bid(status.sessions + feed.chosen, status.lag_s, status.spans.get(roster, Span()))
 
         able = {feed: flaws(feed) for feed, status in self.live.items() if roster in status.absent}
         least = min(able.values(), default=None)
         best = [feed for feed, each in able.items() if each == least]
         random.shuffle(best)  # or all gateways would break a tie alike
-        former = self.owners.get(affinity.position) if affinity else None
-        return best[choose([*map(bid, best)], affinity, former)] if best else None
+        return best[choose([*map(bid, best)], affinity)] if best else None
 
 
 class _Feed(Channel[ToGateway]):

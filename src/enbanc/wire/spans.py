@@ -5,9 +5,8 @@ to a *span* of positions, so that it hears from only a few servers of each firm.
 any coordinator can serve any session at any server.
 """
 
-from collections import OrderedDict
 from collections.abc import Mapping, Sequence
-from typing import Generic, NamedTuple, TypeVar
+from typing import NamedTuple
 
 import msgspec
 
@@ -22,17 +21,11 @@ does not depend on the sessions, so a slower machine must shed more than its sha
 _LENIENCY, _SPARE_SESSIONS = 2, 4
 """Lag is noisier than a count of sessions, so loyalty to a coordinator is this multiple of that to a server.
 A difference of a few sessions does not count."""
-_MOST_HAUNTS = 1 << 16
-_Place = TypeVar("_Place")
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
     start: float = 0.0
     end: float = 1.0
-
-
-def position_of(tag: int) -> float:
-    return tag % 2**32 / 2**32
 
 
 class Affinity(NamedTuple):
@@ -43,26 +36,7 @@ class Affinity(NamedTuple):
 
     @classmethod
     def of(cls, tag: int, tokens: int, tuning: Tuning) -> "Affinity":
-        return cls(position_of(tag), min(tokens / tuning.loyal_tokens, _MOST_LOYALTY))
-
-
-class Haunts(Generic[_Place]):
-    """Where the latest texts went, by their affinities' positions.
-
-    A new text goes where the load is low, so that its tag alone could not find it again.
-    """
-
-    def __init__(self) -> None:
-        self._places = OrderedDict[float, _Place]()
-
-    def get(self, position: float) -> _Place | None:
-        return self._places.get(position)
-
-    def note(self, position: float, place: _Place) -> None:
-        self._places[position] = place
-        self._places.move_to_end(position)
-        if len(self._places) > _MOST_HAUNTS:
-            self._places.popitem(last=False)
+        return cls(tag % 2**32 / 2**32, min(tokens / tuning.loyal_tokens, _MOST_LOYALTY))
 
 
 class Bid(NamedTuple):
@@ -71,7 +45,6 @@ class Bid(NamedTuple):
     sessions: int
     lag_s: float
     span: Span
-    name: str = ""
 
     def burden(self, spare: int = 0) -> float:
         return (self.sessions + 1 + spare) * (_SLIGHT_LAG_S + self.lag_s) ** 2
@@ -86,18 +59,13 @@ def span_of(name: str, sessions: Mapping[str, int]) -> Span:
     return Span(before / total, (before + widths[name]) / total)
 
 
-def choose(bids: Sequence[Bid], affinity: Affinity | None, former: str | None = None) -> int:
-    """The `former` owner of the session's text, or else the least burdened whose span has its position.
-
-    If that one is too busy, it is the least burdened of all. A text that nobody has had has no loyalty.
-    """
+def choose(bids: Sequence[Bid], affinity: Affinity | None) -> int:
+    """The least burdened of those whose spans have the session's position, unless that is too busy."""
     order = sorted(range(len(bids)), key=lambda index: bids[index].burden())
     if affinity:
-        loyalty = 0 if former is None else affinity.loyalty
-        bearable = (1 + _LENIENCY * loyalty) * bids[order[0]].burden(_SPARE_SESSIONS)
-        wanted = [index for index in order if bids[index].name == former]
-        wanted += [
-            index for index in order if bids[index].span.start <= affinity.position < bids[index].span.end
-        ]
-        return next((index for index in wanted if bids[index].burden() <= bearable), order[0])
+        bearable = (1 + _LENIENCY * affinity.loyalty) * bids[order[0]].burden(_SPARE_SESSIONS)
+        for index in order:
+            bid = bids[index]
+            if bid.span.start <= affinity.position < bid.span.end and bid.burden() <= bearable:
+                return index
     return order[0]

@@ -28,7 +28,7 @@ from enbanc.forest.trees import NONE
 from enbanc.forest.work import HOME, NO_SOURCE, STAND_IN, STANDBY
 from enbanc.jit import kernel, lean_kernel
 from enbanc.tuning import Tuning
-from enbanc.wire.spans import Affinity, Haunts, Span
+from enbanc.wire.spans import Affinity, Span
 
 FEWEST_SESSIONS = 16
 """With fewer, every copy scores: sharing would save less time than it takes to notice a stall."""
@@ -235,7 +235,6 @@ class Homes:
         self._admitted, self._turn, self._turn_ends = itertools.count(1), 0, 0
         self._lopsided_for = np.zeros(editor.cells.shape[1], np.int64)
         self._swapped_at = -np.inf
-        self._haunts = Haunts[float]()
         self.span = Span()
         """The positions to which new sessions keep."""
 
@@ -249,7 +248,6 @@ class Homes:
         """Find homes for a new slot.
 
         Sessions with one prefix-cache tag prefer the same homes, the more so the more there is to read.
-        The first has nothing to gain there, so it goes where the load is least.
         """
         slots = self._editor.forest.slots
         self._places, self._sessions = grown(self._places, len(slots)), grown(self._sessions, len(slots))
@@ -268,11 +266,7 @@ class Homes:
             self._now,
         )
         wanted = self._preferred(slot, size, room.servers) if self._sessions[slot]["long"] else ()
-        haunt = self._haunts.get(position)
-        loyalty *= roams or haunt is not None
-        self._places["home"][slot] = room.choose(size, haunt or position, loyalty, wanted, roams=roams)
-        if tag is not None:
-            self._haunts.note(position, room.position)
+        self._places["home"][slot] = room.choose(size, position, loyalty, wanted, roams=roams)
         if admitted >= CHECK_EVERY and admitted % (CHECK_EVERY // _CHECK_TURNS) == 0:
             if admitted >= self._turn_ends:  # A turn outlasts most of the sessions that it begins with.
                 self._turn, self._turn_ends = self._turn + 1, admitted + 2 * sessions

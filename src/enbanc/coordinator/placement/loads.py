@@ -141,8 +141,6 @@ class Loads:
         self._own = _positions_in(span, len(self._homes))
         self.ours = np.zeros(servers.shape, np.bool_)
         """The servers in our span."""
-        self.position = 0.0
-        """That which the last session got."""
         self.ours[self._firms, self._homes[self._own]] = True
 
     def choose(
@@ -167,7 +165,6 @@ class Loads:
         chosen = (
             wanted if (roams or wanted in self._own) and burdens[wanted] <= burdens[best] + loyalty else best
         )
-        self.position = (chosen + 0.5) / len(ratios)
         stays = loads[self._firms, self._homes[chosen]] <= (_UNEVEN + loyalty) * (least + _SPARE_SESSIONS)
         homes = np.where(stays, self._homes[chosen], loads.argmin(axis=1))
         self._sessions[self._firms, homes] += served

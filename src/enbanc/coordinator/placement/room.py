@@ -117,11 +117,6 @@ class Room:
             self._used[_at(homes)] += size + DRAFTS
         return homes
 
-    @property
-    def position(self) -> float:
-        """Of the last choice."""
-        return self._loads.position
-
     def used_at(self, firm: int) -> F64:
         return np.asarray(self._used[firm])
 

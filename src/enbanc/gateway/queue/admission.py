@@ -26,7 +26,6 @@ from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Cancel, Nudge
 from enbanc.wire.feeds import Feeds
-from enbanc.wire.spans import position_of
 
 _REVIEW_S, _SOONEST_S = 0.25, 0.1
 _RESTS = 20
@@ -127,9 +126,6 @@ class Admission:
         began = time.monotonic()
         for name in (*saved, *seen, *(each.id for each in running)) if self._newcomers else ():
             self._newcomers.pop(name, None)
-        for each in running:  # Its text may come again through this gateway, whichever one it came through.
-            if each.tag is not None and each.owner:
-                self._feeds.owners.note(position_of(each.tag), each.owner)
         statuses = self._feeds.statuses
         servers = self._feeds.serving
         resting = {name for s in statuses for name, each in s.queue.items() if each.held_back}

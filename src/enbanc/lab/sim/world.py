@@ -34,7 +34,7 @@ from enbanc.tagging.tags import LONG_RUN
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import handle_of
-from enbanc.wire.spans import Affinity, Bid, Haunts, choose, span_of
+from enbanc.wire.spans import Affinity, Bid, choose, span_of
 from enbanc.worker.cache import Bounds, Caches
 from enbanc.worker.pool import Limits
 
@@ -123,7 +123,6 @@ class World:
             if servers[index] > 1 and firm.state_us < math.inf:
                 self._link(len(self.servers) - servers[index], self.servers[-servers[index] :])
         self._playing: dict[str, _Playing] = {}
-        self._owners = Haunts[str]()
         self._records: list[Attempt] = []
         self._prompt_tokens = 0
         self._lines: dict[str, I64] = {}
@@ -208,17 +207,13 @@ class World:
         now, name = self.time.now, next(self._names)
         record = Attempt.of(request, lane, now)
         tokens, user = self._encode(request.body["prompt"]), zlib.crc32(request.user.encode())
-        tag = affinity = former = None
+        tag = affinity = None
         if self._scenario.cache and len(tokens) >= LONG_RUN:
             tag = handle_of(f"{user} {tokens[:LONG_RUN]}")
             affinity = Affinity.of(tag, len(tokens), self._scenario.tuning)
-            former = self._owners.get(affinity.position)
         held = self._held()
-        bids = [Bid(held[str(x.number)], 0, x.engine.span, str(x.number)) for x in self.coordinators]
-        owner = choose(bids, affinity, former)
-        if affinity:
-            self._owners.note(affinity.position, bids[owner].name)
-        self._playing[name] = _Playing(record, self.coordinators[owner], rest, output)
+        bids = [Bid(held[str(each.number)], 0, each.engine.span) for each in self.coordinators]
+        self._playing[name] = _Playing(record, self.coordinators[choose(bids, affinity)], rest, output)
         self._records.append(record)
         self.time.at(now + self._scenario.costs.submit, self._open, name, tokens, user, tag)
 
