@@ -17,13 +17,19 @@ ROSTER = Roster((Member("a", 1, "model-a"), Member("b", 1, "model-b")), TOKENIZE
 PUBLISHED, OWN = list(range(1000, 1500)), list(range(2000, 2300))
 
 
-def opened(prompt, output=None, user="ada", at=0.0, secret=b"key"):
+def opened(prompt, output=None, user="ada", at=0.0, secret=b"key", epoch=0):
     """A session at a coordinator of its own."""
     sharing, common = Sharing(), Prefixes()
     common.add(np.array(PUBLISHED, np.int32), "lease")
     sharing.secret = secret
     session = Session(
-        id="s", user=user, roster=ROSTER.id, prompt=prompt, settings=Settings(seed=1), created_at=at
+        id="s",
+        user=user,
+        roster=ROSTER.id,
+        prompt=prompt,
+        settings=Settings(seed=1),
+        created_at=at,
+        epoch=epoch,
     )
     sharing.engine = engine = Engine(ROSTER, None)
     engine.open("s", prompt, 0, session.settings, 0)
@@ -60,6 +66,14 @@ def test_a_short_prompt_is_tagged_once_its_output_is_long():
     output += OWN[10:200]
     sharing.grew("s")
     assert tags(sharing) == tags(opened(OWN)) != set()
+
+
+def test_a_session_that_went_back_to_the_queue_does_not_count_its_own_reading_as_cached():
+    for epoch, cached in (1, 200), (2, 0):
+        sharing = opened(OWN, epoch=epoch)
+        for firm in "ab":
+            sharing.hear(firm, Reused({handle_of("s"): 200}))
+        assert sharing.cached_tokens("s") == cached
 
 
 def test_cached_tokens_are_those_that_no_firm_had_to_read():

@@ -80,11 +80,14 @@ class Sharing:
         self._followed.pop(handle_of(session_id), None)
 
     def hear(self, firm: str, reused: Reused) -> None:
-        """A session that draws its first token again reuses its own reading, which spared nobody any."""
+        """A session that begins again reuses its own reading, which spared nobody any.
+
+        So does one that draws its first token again. Leaving the queue for the first time takes one epoch.
+        """
         for handle, tokens in reused.tokens.items():
             if followed := self._followed.get(handle):
                 entry = followed.panel.engine.states.entries.get(followed.session.id)
-                if entry and not entry.redraws:
+                if entry and not entry.redraws and followed.session.epoch <= 1:
                     followed.reused[firm] = max(followed.reused.get(firm, 0), tokens)
 
     def cached_tokens(self, session_id: str) -> int:
