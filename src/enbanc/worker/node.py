@@ -63,6 +63,7 @@ from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.dialler import Dialler
 from enbanc.worker.leasing import Tenant, divide, is_news
+from enbanc.worker.long_passes import excused_s
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
@@ -87,8 +88,6 @@ _STUCK_S = 0.75
 """A coordinator that works is heard more often than this."""
 _BUSY_S = 30.0
 """Hanging up on an overloaded coordinator would only make it send every session again."""
-_LONG_PASS_S, _OVERDUE = 0.5, 3
-"""A pass is long if it should take this time, and may be hung once it has taken that multiple of its own."""
 _log = structlog.get_logger()
 
 
@@ -243,8 +242,9 @@ class Worker:
                 continue
             self.timesheet.begin_pass(began, work.read, work.scored, self.scorer.token_s)
             self.twins.begin_pass(expected_s := self.scorer.lasts_s(work))
-            if (expected_s := expected_s or self._pacer.usual_s) >= _LONG_PASS_S:
-                self._long_pass_until = began + _OVERDUE * expected_s
+            self._long_pass_until = began + excused_s(
+                expected_s or self._pacer.usual_s, work.read + work.restored, self._pacer.shortest_s
+            )
             for answer in await self._pacer.run(work.run, work.effort, started):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
