@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from enbanc.coordinator.ownership.diagnosis import CUT_ROUNDS, SLOW_ROUNDS, Diagnosis
+from enbanc.coordinator.ownership.diagnosis import CUT_ROUNDS, OUTPACED_ROUNDS, SLOW_ROUNDS, Diagnosis
 from enbanc.coordinator.ownership.notes import Note
 from enbanc.coordinator.ownership.succession import DEAD_ROUNDS, MOST_CLAIMS, ROUND_S, Succession
 from enbanc.coordinator.ownership.vitals import Vitals
@@ -24,14 +24,15 @@ class Node:
         self.diagnosis, self.succession = Diagnosis(self.vitals), Succession(name)
         self.echoes = {"north": -math.inf, "south": -math.inf}
         self.deaf_to: set[str] = set()
-        self.starved = self.lag_s = 0.0
+        self.starved = self.lag_s = self.pace_s = 0.0
         self.draining = self.after_gap = False
         self.loaded = True
 
     def probe(self, now: float) -> None:
         self.echoes = self.echoes | dict.fromkeys(self.echoes.keys() - self.deaf_to, now)
         starved_s = self.vitals.starved_s + self.starved * (now - self.vitals.at)
-        self.vitals = Vitals(now, now, {"roster": self.echoes} if self.loaded else {}, starved_s, self.lag_s)
+        echoes = {"roster": self.echoes} if self.loaded else {}
+        self.vitals = Vitals(now, now, echoes, starved_s, self.lag_s, self.pace_s)
 
 
 class Bench:
@@ -271,6 +272,56 @@ def test_nothing_moves_when_all_are_starved_alike_or_one_is_for_a_moment() -> No
         bench["a"].starved, bench["b"].starved, bench["c"].starved = starved, 0, 0
         bench.rounds("abc", 1)
     assert not bench.moved
+
+
+def crowd(bench: Bench, names: str, sign: str, rounds: int) -> None:
+    """These coordinators' machines are short of time, which shows only while they compute."""
+    for _ in range(rounds):
+        for name, node in bench.nodes.items():
+            robbed = name in names and (name in bench.owners.values() or node.diagnosis.on_trial)
+            node.starved = 0.6 * (robbed and sign == "starved")
+            node.pace_s, node.lag_s = (3e-5, 0.04) if robbed and sign == "outpaced" else (1e-5, 0.002)
+        bench.rounds("".join(bench.nodes), 1)
+
+
+@pytest.mark.parametrize("names", ["ab", "abcd"])
+@pytest.mark.parametrize("sign", ["starved", "outpaced"])
+def test_nothing_moves_to_a_coordinator_that_does_better_only_because_it_is_idle(
+    sign: str, names: str
+) -> None:
+    bench = Bench(names)
+    crowd(bench, names, sign, 10 * LONG)
+    assert not bench.moved
+    crowd(bench, "", sign, 2 * LONG)
+    assert not any(node.diagnosis.on_trial for node in bench.nodes.values())
+
+
+@pytest.mark.parametrize(("sign", "rounds"), [("starved", SLOW_ROUNDS), ("outpaced", OUTPACED_ROUNDS)])
+def test_the_trial_of_an_idle_coordinator_on_a_better_machine_delays_no_move(sign: str, rounds: int) -> None:
+    bench = Bench("ab")
+    crowd(bench, "", sign, 1)
+    crowd(bench, "a", sign, rounds + 1)
+    assert bench.moved == {"slow": SESSIONS}
+    crowd(bench, "a", sign, LONG)
+    assert [name for name, node in bench.nodes.items() if node.diagnosis.on_trial] == ["a"]
+
+
+def test_no_verdict_comes_before_an_idle_coordinator_has_been_tried() -> None:
+    bench = Bench("ab")
+    bench["a"].starved = 0.6
+    for _ in range(LONG):
+        bench.rounds("a", 1)
+        idle = bench.registry["b"]
+        bench.registry["b"] = Coordinator("b", "", False, idle.beats + 1, idle.note)
+    assert not Note.decode(bench.registry["a"].note).slow
+    assert bench.rounds("ab", SLOW_ROUNDS) == {"b": SESSIONS}
+
+
+def test_a_better_pace_moves_nothing_to_a_coordinator_that_starves_as_much() -> None:
+    bench = Bench("ab")
+    bench["a"].starved, bench["a"].lag_s, bench["a"].pace_s = 0.6, 0.09, 2e-4
+    bench["b"].starved, bench["b"].lag_s, bench["b"].pace_s = 0.67, 0.003, 1e-4
+    assert bench.rounds("ab", LONG) == {"a": SESSIONS}
 
 
 def overloaded() -> Bench:

@@ -2,6 +2,9 @@
 
 Trouble counts only against the others' notes. A firm that stalls is late for everybody, and a machine
 that all of them share starves everybody, and then no move would help.
+
+But a machine that is short of time still serves an idle process promptly. So whenever a verdict depends on a
+coordinator that has no sessions, that one goes on trial: it keeps half a core busy, as a stand-in for them.
 """
 
 import math
@@ -24,6 +27,10 @@ CUT_ROUNDS = 4
 SLOW_ROUNDS = 6
 OUTPACED_ROUNDS = 20
 """Being outpaced costs less than starving, and a burst of work can look like it for a few seconds."""
+_CONFIRMING_ROUNDS = 2
+"""Evidence from idle coordinators alone leaves a tally so far short of its verdict."""
+_TRIAL_ROUNDS = 40
+"""How long a trial outlasts more than a moment's evidence. Each new one is a chance to err."""
 _MEMORY_ROUNDS = 8
 """The most that a tally holds, for or against, and so the longest that the past can delay a verdict."""
 
@@ -33,14 +40,15 @@ class Diagnosis:
 
     def __init__(self, vitals: Vitals) -> None:
         self.restraint = Restraint()
+        self.on_trial = False
         self._vitals = vitals
         self._missed: dict[tuple[str, str], int] = {}
         """A tally for each roster and firm that is overdue here. The evidence is a witness. It goes
         below zero while nobody hears the firm, so one that returns has time to reach everybody."""
         self._unloaded: set[str] = set()
         self._starved = 0.0
-        self._starving = self._outpaced = 0
-        self._slow = False
+        self._starving = self._outpaced = self._trial_rounds = 0
+        self._slow = self._idle = False
         self._lag_s = 0.0
         """Under its own sessions. So it stands still once they are being handed over."""
 
@@ -68,13 +76,15 @@ class Diagnosis:
         self._vitals, self._unloaded = vitals, owned - vitals.echoes.keys()
         self._tally_links(vitals, others)
         self._starved = (vitals.starved_s - last.starved_s) / (vitals.at - last.at)
-        usual = statistics.median_low([note.starved for note in others] or [self._starved])
         self._lag_s = self._lag_s if self._slow else vitals.lag_s
-        self._starving = _tally(self._starving, self._starved - usual >= _STARVED, least=0)
-        outpaced = self._is_outpaced(vitals.pace_s, others)
-        self._outpaced = _tally(self._outpaced, outpaced, least=0, most=OUTPACED_ROUNDS)
+        comparable = [note for note in others if not (owned and note.idle)]
+        self._tally_speed(vitals.pace_s, comparable or others)
+        if not (comparable or self._slow):
+            self._starving = min(self._starving, SLOW_ROUNDS - _CONFIRMING_ROUNDS)
+            self._outpaced = min(self._outpaced, OUTPACED_ROUNDS - _CONFIRMING_ROUNDS)
         lately = self._slow and bool(self._starving or self._outpaced)
         self._slow = lately or self._starving >= SLOW_ROUNDS or self._outpaced >= OUTPACED_ROUNDS
+        self._arrange_trials(others, owns=bool(owned))
         self.restraint.count_round(complaining=bool(self.complaints))
 
     def note(self, vitals: Vitals, now: float) -> Note:
@@ -86,7 +96,22 @@ class Diagnosis:
             doubtful = missed or -math.inf in echoes.values()
             reach = Reach.CUT if cut else Reach.DOUBTFUL if doubtful else Reach.WHOLE
             rosters[roster] = Hearing(reach, unheard)
-        return Note(rosters, self._starved, self._is_slow, vitals.lag_s, vitals.pace_s)
+        speed = self._starved, self._is_slow, vitals.lag_s, vitals.pace_s
+        return Note(rosters, *speed, seems_slow=self._trial_rounds > 0, idle=self._idle)
+
+    def _tally_speed(self, pace_s: float, others: Collection[Note]) -> None:
+        """Paces are not compared where the others starve too, since they then vary widely by chance."""
+        usual = statistics.median_low([note.starved for note in others] or [self._starved])
+        self._starving = _tally(self._starving, self._starved - usual >= _STARVED, least=0)
+        outpaced = usual < _STARVED and self._is_outpaced(pace_s, others)
+        self._outpaced = _tally(self._outpaced, outpaced, least=0, most=OUTPACED_ROUNDS)
+
+    def _arrange_trials(self, others: Collection[Note], *, owns: bool) -> None:
+        evidence = max(self._starving, self._outpaced)
+        wanted = _TRIAL_ROUNDS if evidence >= SLOW_ROUNDS - _CONFIRMING_ROUNDS else evidence
+        self._trial_rounds = max(self._trial_rounds - 1, wanted) if owns else 0
+        self._idle = not (owns or self.on_trial)
+        self.on_trial = not owns and (self._is_slow or any(note.seems_slow for note in others))
 
     def _is_outpaced(self, pace_s: float, others: Collection[Note]) -> bool:
         """Lag alone may come from a heavy session, which would tour the cluster. And a slower machine is of

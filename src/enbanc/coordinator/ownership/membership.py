@@ -29,7 +29,7 @@ class Membership:
         self._loop = asyncio.get_running_loop()
         self._probe = Probe(
             lambda: {roster: panel.echoes() for roster, panel in links.panels.items()},
-            lambda: self._pulse.note.slow and not sessions.held,
+            lambda: self._pulse.on_trial and not sessions.held,
         )
         self._pulse: Pulse = Pulse(name, store, self._probe, self._report)
         self._held: dict[str, int] = {}

@@ -39,6 +39,10 @@ class Note(msgspec.Struct, frozen=True):
     """As in `Vitals`."""
     address: str = ""
     """Where firms reach it."""
+    seems_slow: bool = False
+    """Whether it has sessions, and recent evidence that it is slow. Those that have none then go on trial."""
+    idle: bool = False
+    """Whether it had neither sessions nor a trial in the last round, so that its figures may flatter it."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

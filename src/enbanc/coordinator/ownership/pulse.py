@@ -67,6 +67,10 @@ class Pulse:
         self._late = self._gap = False
         self._namesake = ""
 
+    @property
+    def on_trial(self) -> bool:
+        return self._diagnosis.on_trial
+
     def run(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._serve())

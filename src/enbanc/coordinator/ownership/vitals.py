@@ -52,8 +52,7 @@ class Probe:
         while True:
             began, computed = time.monotonic(), time.process_time()
             if self._on_trial():
-                # A machine that is short of time still serves an idle process promptly. Without this
-                # stand-in for a load, one that had handed everything over would seem well again.
+                # A stand-in for a load, without which an idle coordinator seems well on any machine.
                 while time.process_time() - computed < _PROBE_S:
                     pass
             sample_s = min(_time_sample(), _time_sample())
