@@ -7,16 +7,20 @@ The tester is a model that did not write the code. It checked bca28454 on a 32-c
 Of the 14 scripts for the bugs of 0.3.0, 13 passed. Of the 131 for earlier bugs, 124 passed. Bugs that have no script were not checked.
 A script exits with 0 if its bug is gone, 1 if it shows, and 2 if it could not run.
 
+The last column is from a later look, also by models, at 90555ad6 and the fixes that it names.
+
 | Bug | Why its script did not pass | Then |
 | --- | --- | --- |
-| STOP-21 | After the coordinator's crashes, writing fell below a quarter of its rate, and 100 sessions were moved 500 times as `slow`. The machine was loaded, and the cause was not traced. | Two more runs, at loads above 60, did not get as far as the fault. |
-| WRONG-18, a long prompt | It waits for `paused`, which no longer covers a firm that is reading. | No copy was run. |
-| WRONG-18, a hung model | With a firm whose passes take 35 s, the session did not show `paused` in 120 s. | In a probe that was cut short, the session showed `running` with `place` 1, and named no firm. |
-| LEAK-11 | It needs a request that waits for a place, and a session is now created at once as `queued`. | No copy was run. |
-| LEAK-10 | A module has moved. | No copy was run. |
-| LEAK-16 | The same | No copy was run. |
-| STOP-9 | The same | No copy was run. |
-| OTHER-7 | The same | No copy was run. |
+| STOP-21 | After the coordinator's crashes on a loaded machine, writing fell below a quarter of its rate, and 100 sessions were moved 500 times as `slow`. | With no added load it exited 0. Busy loops brought the moves back: [another bug](bug-stop-new-idle-heir-seems-well.md), now fixed. It exits 0 with no move, also beside eight loops. |
+| WRONG-18, a long prompt | It waits for `paused`, which no longer covers a firm that is reading. | It still exits 2. A copy exited 0 with half the prompt at twice the time a token, which is too short to be read in turns. |
+| WRONG-18, a hung model | With a firm whose passes take 35 s, the session did not show `paused` in 120 s. | [A regression](bug-wrong-new-expected-hang.md), now fixed. The unchanged script exits 0. |
+| LEAK-11 | It needs a request that waits for a place, and a session is now created at once as `queued`. | One copy exited 1 and another 0; see below. |
+| LEAK-16 | Modules have moved. | A copy with the imports corrected exited 0: 128 tokens, with a cap of 128. |
+| LEAK-10, STOP-9, OTHER-7 | A module has moved. | Copies with the import corrected exited 0. |
+
+LEAK-11's first copy waits in `/v1/completions`. That request got 401, but the name that it released stayed released, so the copy exited 1. A preview showed that the release was saved on arrival, while the key was valid.
+The second copy checks only what happens after the revocation. The waiting completion got 401 and was cancelled with no token, and a queued release did not undo a later Hide.
+A session that got 201 before the revocation stays in the queue, and is written.
 
 ## Upgrading from e57d2b1
 
