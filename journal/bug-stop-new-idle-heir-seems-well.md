@@ -18,11 +18,12 @@ These are single runs of the script on six cores, which other runs shared, with 
 | Only the trial of idle coordinators | 8 | 200 | 560 | 20 |
 | That, with no move for slowness, as a control | 8 | 0 | 1,010 | 10 |
 | The whole fix | 8 | 0 | 927 | 17 |
+| The same again | 8 | 0 | 887 | 22 |
 | 90555ad6 | 16 | 400 | Under a quarter | Not recorded |
 | That, with no move for slowness | 16 | 0 | 382 | 61 |
 
 The trial alone was not enough: the same machine gave paces of 190 and 100 µs for many seconds, while both coordinators lost about two thirds of their time.
-Two runs of the fix gave no result. In one, only 86 of the 100 sessions had started after a minute, before any fault or loop. In the other, with 16 loops, the gateway listed no coordinator to kill. Neither logged a handover, and neither was traced.
+Three runs of the fix gave no result, and were not traced. In one, only 86 of the 100 sessions were running after a minute, before any fault or loop. In two with 16 loops, the gateway listed no coordinator to kill.
 
 **Test.** `test_nothing_moves_to_a_coordinator_that_does_better_only_because_it_is_idle` and the three after it, in `tests/coordinator/test_ownership.py`.
 
