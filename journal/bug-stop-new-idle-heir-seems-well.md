@@ -23,7 +23,8 @@ These are single runs of the script on six cores, which other runs shared, with 
 | That, with no move for slowness | 16 | 0 | 382 | 61 |
 
 The trial alone was not enough: the same machine gave paces of 190 and 100 µs for many seconds, while both coordinators lost about two thirds of their time.
-Three runs of the fix gave no result, and were not traced. In one, only 86 of the 100 sessions were running after a minute, before any fault or loop. In two with 16 loops, the gateway listed no coordinator to kill.
+Four runs of the fix gave no result, and were not traced. In two, not every session had written after a minute, before any fault or loop; in one of those the coordinators held only 86.
+In two with 16 loops, the gateway listed no coordinator to kill. So the fix is unmeasured at that load, where the trial may itself cost time.
 
 **Test.** `test_nothing_moves_to_a_coordinator_that_does_better_only_because_it_is_idle` and the three after it, in `tests/coordinator/test_ownership.py`.
 
