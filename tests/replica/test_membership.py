@@ -1,5 +1,7 @@
 """What a node and a cluster's directory remember of the members."""
 
+import contextlib
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
@@ -9,12 +11,14 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from enbanc.cli.main import build
+from enbanc.lab import up
 from enbanc.lab.cluster import ClusterError
 from enbanc.lab.home import Home
-from enbanc.replica.election.members import Members
+from enbanc.lab.ports import Ports
+from enbanc.replica.election.members import CONFIGURED, Members
 from enbanc.replica.election.membership import Membership, recall
 from enbanc.replica.health.status import Status
-from enbanc.replica.postgres.disk import Lineage
+from enbanc.replica.postgres.disk import MEMBERS, Lineage
 from tests.store.samples import ROSTER
 
 
@@ -105,6 +109,63 @@ async def test_most_disks_move_the_store_and_one_cannot_move_it_back(machines: M
 async def test_a_slip_in_a_new_list_can_be_corrected(machines: Machines) -> None:
     assert await machines.start(a="Xyq", b="xYq") == dict.fromkeys("ab", "xyq")
     assert await machines.start(a="Xyz", b="xYz", c="xyZ") == dict.fromkeys("abc", "xyz")
+
+
+class Directory:
+    """The records of three store nodes, which `enbanc up` gives new ports at each start."""
+
+    def __init__(self, home: Home, ports: Ports) -> None:
+        self._home, self._ports, self._names = home, ports, [f"store-{index}" for index in range(3)]
+        self.records = [home.node(name) / MEMBERS for name in self._names]
+        for record in self.records:
+            record.parent.mkdir(parents=True, exist_ok=True)
+        self.restart()
+
+    def restart(self) -> None:
+        addresses = up._addresses(self._home, self._names, self._ports, up.Options(port=0))
+        self.nodes = [f"{each.host}:{each.port}" for each in addresses.values()]
+
+    async def join(self, index: int, hearing: Members | None = None) -> Members:
+        """Starts a node, which must take a seat. Returns the members that it then has on its disk."""
+        config = MagicMock(nodes=self.nodes, node=self.nodes[index])
+        disk = MagicMock(members=self.records[index], lineage=AsyncMock(return_value=Lineage("ours", 1)))
+        heard = {other: Status(name="", members=hearing) for other in range(3) if other != index}
+        peers = MagicMock(members=recall(config, disk), current=heard.copy)
+        peers.follow = partial(setattr, peers, "members")
+        await (membership := Membership(config, disk, peers)).learn()
+        members: Members = peers.members
+        assert (membership.origin, list(members.nodes.values())) == (None, self.nodes)
+        await membership.confirm(MagicMock())
+        return members
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Iterator[Directory]:
+    with contextlib.closing(Ports()) as ports:
+        yield Directory(Home(tmp_path), ports)
+
+
+async def test_a_disk_from_before_any_restart_of_a_directory_rejoins(directory: Directory) -> None:
+    for index in range(3):
+        assert (await directory.join(index)).version == CONFIGURED  # or none would create the database
+    copies = []
+    for timeline in range(2, 5):
+        copies.append(directory.records[0].read_bytes())
+        directory.restart()
+        members = await directory.join(1)
+        assert await directory.join(2) == members
+        for copy in copies:
+            directory.records[0].write_bytes(copy)
+            assert await directory.join(0, members) == members
+        await directory.join(0, members.advanced(timeline, {}))  # A step that only this disk has.
+
+
+async def test_a_directory_restarts_with_one_disk_and_after_a_start_that_failed(directory: Directory) -> None:
+    await directory.join(2)
+    directory.restart()
+    directory.restart()
+    members = await directory.join(2)
+    assert await directory.join(0, members) == members
 
 
 async def test_another_databases_members_are_not_adopted(tmp_path: Path) -> None:

@@ -30,6 +30,7 @@ from enbanc.lab.supervisor import Node, Supervisor
 from enbanc.lab.topology import default_coordinators, node_names, of_role, role_of
 from enbanc.lab.warm import warming
 from enbanc.replica.archive import restoring
+from enbanc.replica.election.membership import relocate
 from enbanc.replica.postgres.disk import MEMBERS
 from enbanc.store import StoreError, open_store
 from enbanc.store.address import is_postgres
@@ -169,8 +170,7 @@ def _addresses(home: Home, names: Sequence[str], ports: Ports, options: Options)
     for name in names:
         if name not in found and (count := PORTS[role_of(name)]):
             found[name] = ports.reserve_run(count)
-    for name in of_role("store", names):  # All move, though one may get a port that it remembers.
-        (home.node(name) / MEMBERS).unlink(missing_ok=True)
+    relocate({f"{HOST}:{found[name]}": home.node(name) / MEMBERS for name in of_role("store", names)})
     return {name: Address(HOST, port) for name, port in found.items()}
 
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -31,7 +32,7 @@ class _Kept(msgspec.Struct):
 
 def recall(config: StoreConfig, disk: Disk) -> Members:
     """Whom to listen to: the members on the disk, unless the settings may mean that the store has moved."""
-    if (kept := _read(disk)) and kept.address == config.node:
+    if (kept := _read(disk.members)) and kept.address == config.node:
         if kept.members.version != CONFIGURED and frozenset(config.nodes) in kept.lists:
             return kept.members
         if not kept.members.quorum([n for n, node in kept.members.nodes.items() if node in config.nodes]):
@@ -40,10 +41,25 @@ def recall(config: StoreConfig, disk: Disk) -> Members:
     return Members.of(config.nodes)
 
 
-def _read(disk: Disk) -> _Kept | None:
+def relocate(records: Mapping[str, Path]) -> None:
+    """Moves a store to these addresses. The caller must hold all of its disks, with every node stopped.
+
+    The list gets a later version than any of them has, so that a disk from before the move adopts it.
+    """
+    former = {node: kept.members for node, record in records.items() if (kept := _read(record))}
+    if not former:
+        return
+    newest = max(former.values(), key=lambda each: each.version)
+    members = newest.moved(list(records), newest.version.timeline)
+    for node in former:
+        kept = _Kept(members, frozenset({frozenset(records)}), node)
+        write_private(records[node], msgspec.json.encode(kept))
+
+
+def _read(record: Path) -> _Kept | None:
     """A record that cannot be read is no worse than an old disk, for which elections allow."""
     with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode(disk.members.read_bytes(), type=_Kept)
+        return msgspec.json.decode(record.read_bytes(), type=_Kept)
     return None
 
 
@@ -58,7 +74,7 @@ class Membership:
         self._disk = disk
         self._peers = peers
         self._lock = asyncio.Lock()
-        kept = _read(disk)
+        kept = _read(disk.members)
         self.origin = Origin(kept.members, kept.address) if kept and kept.members != peers.members else None
         """While this is set, `peers.members` is what the settings propose, and the node takes no seat."""
         self._lists = {frozenset(config.nodes), *(kept.lists if kept and not self.origin else ())}
@@ -100,7 +116,7 @@ class Membership:
             await asyncio.sleep(POLL_S)
         while True:
             async with self._lock:
-                members, kept = self._peers.members, await asyncio.to_thread(_read, self._disk)
+                members, kept = self._peers.members, await asyncio.to_thread(_read, self._disk.members)
                 if kept or await self._keep(members):
                     return
             await asyncio.sleep(_RETRY_S)
