@@ -66,6 +66,8 @@ async def test_slow_sessions_are_listed_by_time_and_user_with_the_most_delayed_f
     )
     assert await listed(later_s=20) == [crawled, queued.id, waited]
     assert await listed(since=queued.created_at, later_s=20) == [queued.id]
+    for period, count in ((queued.created_at, queued.created_at), 1), ((-1e300, 1e300), 3):
+        assert len(await store.timings.slow(queued.created_at + 20, 10, period, None, 10)) == count
 
 
 async def test_a_session_that_is_cancelled_in_the_queue_keeps_its_wait(store: Store) -> None:

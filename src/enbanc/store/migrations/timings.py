@@ -12,7 +12,8 @@ STEPS: Migration = (
     """CREATE TABLE timings (
         created_at FLOAT NOT NULL, until_at FLOAT NOT NULL, ordinary_ms INTEGER NOT NULL DEFAULT 0,
         session_id TEXT PRIMARY KEY, content {blob} NOT NULL DEFAULT {no_bytes})""",
-    "CREATE INDEX timings_by_time ON timings (created_at)",
+    # PostgreSQL keeps equal keys once. With a key for each row, updates leave the pages a third full.
+    "CREATE INDEX timings_by_time ON timings (CAST(created_at / 60 AS INTEGER))",
     Trigger(
         "open_timing",
         after="INSERT ON sessions",

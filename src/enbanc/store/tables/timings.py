@@ -15,6 +15,8 @@ STALE_S = SAVE_EVERY_S + 2.0
 """An account that is further behind has no coordinator that keeps it."""
 _RETRY_S = 0.25
 _MOST_MS = (1 << 31) - 1
+_LATEST = 1e11
+"""A Unix time beyond any session's, whose minute still fits the index's INTEGER."""
 _EXACT_BITS = 21
 """A time takes three bytes: so many bits, times a power of 4. It is exact up to 35 minutes."""
 
@@ -89,11 +91,14 @@ class Timings:
         self, now: float, floor: float, between: tuple[float, float], user: str | None, limit: int
     ) -> list[Timed]:
         """Those that were created in that period, the most delayed first."""
+        since, until = (max(-_LATEST, min(float(each), _LATEST)) for each in between)
         rows = await self._history.read(
             f"""{_SELECT} AND t.created_at BETWEEN $3 AND $4 AND s.user_id = coalesce($5, s.user_id)
+                AND CAST(t.created_at / 60 AS INTEGER)
+                    BETWEEN CAST($3 / 60 AS INTEGER) AND CAST($4 / 60 AS INTEGER)
                 AND {_DELAY} >= {LEAST_DELAY_S} AND {_DELAY} >= {LEAST_DELAY_SHARE} * {_SECONDS}
                 ORDER BY {_DELAY} DESC LIMIT $6""",
-            *(now, float(floor), *between, user, limit),
+            *(now, float(floor), since, until, user, limit),
         )
         return [_timed(row) for row in rows]
 
