@@ -25,7 +25,7 @@ OTHER_NODES = (
 MOVING = (
     "A store node has a new list of `nodes`, and waits until most of the former members' disks have it too: "
     "start those with it, or put the former list back and use `enbanc store members`. "
-    "If the store has already served under the new list, empty that node's data_dir."
+    "If this lasts while the others serve under the new list, empty that node's data_dir."
 )
 TOO_OLD = (
     "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
