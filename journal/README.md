@@ -49,6 +49,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 | [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
+| [bad-runs](bad-runs.md) | A server's costs are fitted so that no stall misleads it for long; even placement gains little | Yes |
 | [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
 | [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
 | [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes, and it grows by [capabilities](../docs/protocol.md#capabilities) |
@@ -185,6 +186,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | Entry | Records |
 | --- | --- |
 | [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs |
+| [release-check](release-check.md) | The bugs' scripts, an upgrade from 0.3.0, and installing |
 | [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before |
 | [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 |
 | [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive |

@@ -118,6 +118,7 @@ The records describe 0.3.0, and so do the words "open" and "partly fixed" in the
 - [With two coordinators cut off from different firms, all sessions named the same one](bug-wrong-new-two-cuts-name-one-firm.md)
 - [`--published` ignored a wrong or withdrawn id](bug-wrong-new-unknown-published-id.md)
 - [A white space joined two words](bug-wrong-new-unseen-space.md)
+- [A model that always hung was never silent](bug-wrong-new-expected-hang.md)
 
 ## Leaks
 
@@ -289,6 +290,7 @@ The records describe 0.3.0, and so do the words "open" and "partly fixed" in the
 - [A standby that crashed just after a vacuum was taken for damaged](bug-stop-new-vacuum-condemned.md)
 - [A provider's button that reloads its page cannot return her (open)](bug-stop-providers-button-reloads.md)
 - [A slow sign-in was refused for ever](bug-stop-slow-sign-in-never-ends.md)
+- [Sessions went back and forth as slow](bug-stop-new-idle-heir-seems-well.md)
 
 ## Others
 
