@@ -12,3 +12,6 @@
 **Cost.** None.
 
 **Tried and dropped.** Asking the task whether it is being cancelled was only considered: before Python 3.13, a task group whose child fails can leave that count raised.
+
+**Seen since, and not mended.** With about 100 runnable processes on six cores, a standby in `test_clients_follow_as_every_node_is_replaced` still ran five minutes after SIGTERM. Its relay had closed, but its PostgreSQL and Patroni ran on. The cause is untraced.
+Five of `test_members.py`'s seven tests failed in that run, for want of a timely answer, and the other two were interrupted. All seven passed with less load.

@@ -30,9 +30,12 @@ I had guessed 0.2 ms for a sample in NumPy. It was 0.55, and the kernel alone br
 It was not measured with 24 firms, where a session costs the loop much more and its account little more.
 
 On PostgreSQL, 30,000 rows that were each updated twice took 254 bytes each with their indexes, or 294 with the largest account, when vacuumed every 1,000 rows. With no vacuum, 20,000 took 346 and 425. The session's own row grows by 8.
-So MessagePack's five bytes for a time became three, exact up to 35 minutes. In the store's test, with 400 sessions open and a vacuum whenever PostgreSQL's defaults call for one, the largest account takes 238 bytes in all.
+So MessagePack's five bytes for a time became three, exact up to 35 minutes. In the store's test, with 400 sessions open and a vacuum whenever PostgreSQL's defaults call for one, the largest account takes 223 to 254 bytes in all (five runs on PostgreSQL 15).
 With no vacuum at all, the old form took 438 there, and 231 with 60 open. The new form was not measured so, and by arithmetic is still over 300: one statement rewrites every row of a page.
-That 238 was a lucky run. Twelve later ones on PostgreSQL 15, at a load of about 45, gave 276 to 294 ten times, 210 once, and 309 once, which fails the test. Nearly half is the two indexes. The outliers are untraced.
+
+With the three bytes alone, twelve runs at a load of about 45 gave 276 to 294 ten times, 210 once, and 309 once, which fails the test. The index by time took 63 to 65 pages for 8,000 rows, about three times what its entries need: an update that moves a row adds an entry, and a page that has split gets no later ones.
+It now holds only the minute, and PostgreSQL keeps equal keys once, so it takes 13 to 15 pages. That saves about 50 bytes a session, and was not measured with few sessions a minute. Both databases' plans still use it.
+The spread that remains is mostly the table's own, 150 to 169 pages, and is untraced.
 
 ## What failed
 
