@@ -89,6 +89,19 @@ def make_bulk(rng: random.Random, count: int) -> list[Entry]:
     return [{"prompt": f"Batch {n}. {_clauses(rng, 8000)}", "seed": n, **costly} for n in range(count)]
 
 
+def make_contracts(rng: random.Random, count: int, median_tokens: int) -> list[list[Entry]]:
+    """Four requests on each contract, the last after an edit in its middle. The first contract is huge."""
+    contracts = []
+    for number in range(count):
+        tokens = _about(rng, 40 * median_tokens, 0.5) if number else 200 * median_tokens
+        text = f"Contract {number}. {_clauses(rng, max(5000, tokens))}"
+        edited = f"{text[: len(text) // 2]} as amended {text[len(text) // 2 :].lstrip()}"
+        prompts = (f"{each}\n{n}. {rng.choice(PARTIES)}" for n, each in enumerate([text, text, text, edited]))
+        settings = {"max_tokens": median_tokens, "seed": number, "ignore_eos": True}
+        contracts.append([{"prompt": prompt, **settings} for prompt in prompts])
+    return contracts
+
+
 def make_requests(rng: random.Random, count: int, median_tokens: int) -> list[Entry]:
     """Session bodies. Clients share this pool, so that every session can be compared with the reference."""
     variations: list[Entry] = [

@@ -183,6 +183,9 @@ def one_request_makes_one_session_or_none(record: Record) -> Iterator[str]:
         sessions[session["matter"]].add(session["id"])
     for entry in record.kinds["start"] + record.kinds["completion"]:
         statuses[entry["request"]["matter"]].add(entry["status"])
+    for entry in record.answered("results"):
+        for line in entry["body"]:
+            statuses[line["custom_id"]].add(line["response"]["status_code"])
     for label, ids in sessions.items():
         if len(ids) > 1 or not statuses[label] & {0, 200, 201, 504}:
             yield f"{label}: was answered {sorted(statuses[label])} and made {sorted(ids)}"
@@ -199,6 +202,45 @@ def completions_send_only_committed_text(record: Record) -> Iterator[str]:
                 last["text"] == text if "[DONE]" in frames else last["text"].startswith(text)
             ):
                 yield f"{chunks[0]['id']}: the completion's text is not the session's"
+
+
+def each_line_of_a_batch_runs_once(record: Record) -> Iterator[str]:
+    results, sessions = defaultdict(list), defaultdict(list)
+    for line in (line for entry in record.answered("results") for line in entry["body"]):
+        results[line["custom_id"]].append(line)
+    for summary in record.listed:
+        sessions[summary["matter"]].append(summary["id"])
+    for upload in record.answered("upload"):
+        for number, line in enumerate(upload["request"]["lines"], 1):
+            label, asked = line["custom_id"], line["body"]
+            errors = [result["error"] and result["error"]["line"] for result in results[label]]
+            if (errors, len(sessions[label])) != (([None], 1) if asked["max_tokens"] > 0 else ([number], 0)):
+                yield f"{label}: has the results {results[label]} and the sessions {sessions[label]}"
+            elif sessions[label]:
+                answer, last = results[label][0]["response"]["body"], record.last[sessions[label][0]]
+                if (answer["id"], answer["choices"][0]["text"]) != (last["id"], last["text"]):
+                    yield f"{label}: its result is not its session's text"
+                if last["state"] != "finished" or any(last[n] != asked[n] for n in asked.keys() - {"model"}):
+                    yield f"{label}: did not run as it was asked"
+
+
+def no_lawyer_goes_back_to_the_queue(record: Record) -> Iterator[str]:
+    begun: dict[str, float] = defaultdict(lambda: math.inf)
+    for session, at, _, tokens in record.sightings():
+        if tokens:
+            begun[session] = min(begun[session], at)
+    back = {
+        v["body"]["id"]
+        for v in record.views
+        if v["body"]["state"] == "queued" and v["sent"] > begun[v["body"]["id"]]
+    }
+    for stream in record.kinds["stream"]:
+        commits = (event["at"] for event in stream["events"] if event["event"] == "commit")
+        since = stream["sent"] if stream["sent"] > begun[stream["session"]] else next(commits, math.inf)
+        if any(wait["event"] == "queued" and wait["at"] > since for wait in stream["waits"]):
+            back.add(stream["session"])
+    for session in (back & record.births().keys()) - record.heavy():
+        yield f"{session}: was queued after it had shown a token"
 
 
 def removals_and_keys_last(record: Record) -> Iterator[str]:
@@ -238,6 +280,8 @@ RULES = [
     sessions_end_as_asked,
     one_request_makes_one_session_or_none,
     completions_send_only_committed_text,
+    each_line_of_a_batch_runs_once,
+    no_lawyer_goes_back_to_the_queue,
     removals_and_keys_last,
     answers_are_the_documented_ones,
     logs_hold_no_secret,

@@ -5,13 +5,34 @@ import contextlib
 import signal
 import time
 import tomllib
+from collections.abc import Iterator
+from pathlib import Path
 from subprocess import CompletedProcess
 
 import psutil
 
 from enbanc.lab import cluster, processes
+from enbanc.lab.chaos import network
 from enbanc.lab.manifest import Process
 from tests.independent.command import PATIENCE_S, Stuck, enbanc, until
+from tests.upgrade.releases import unpack
+
+LAST_RELEASE = "e57d2b1"
+
+
+def with_old(servers: list[str]) -> dict[str, str]:
+    """The environment in which these servers run the last release."""
+    return {
+        "PYTHONPATH": str(Path(__file__).with_name("released")),
+        "OLD_SOURCE": unpack(LAST_RELEASE)["PYTHONPATH"],
+        "OLD_SERVERS": " ".join(servers).replace("/", "-"),
+    }
+
+
+def enter_private_network() -> None:
+    """Run this program again with a loopback of its own, where it may drop packets."""
+    network.isolate()
+    network.run("ip", "link", "set", "lo", "up")
 
 
 class Cluster(cluster.Cluster):
@@ -36,12 +57,22 @@ class Cluster(cluster.Cluster):
     def servers(self, firm: int) -> list[int]:
         return [node.pid for node in self.nodes("worker") if node.firm == firm]
 
+    @contextlib.contextmanager
+    def twins_cut(self, *ends: str) -> Iterator[None]:
+        """Drop the packets to (`dport`) or from (`sport`) the ports at which servers hear their twins."""
+        settings = (tomllib.loads(file.read_text()) for file in self.directory.glob("config/firm-*.toml"))
+        ports = ",".join({twin.rpartition(":")[2] for each in settings for twin in each.get("twins", ())})
+        rules = "".join(f"tcp {end} {{ {ports} }} drop; " for end in ends)
+        network.run("nft", f"table ip twins {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
+        yield
+        network.run("nft", "delete table ip twins")
+
     async def _store_status(self) -> CompletedProcess[str]:
         url = tomllib.loads((self.directory / "config/gateway-0.toml").read_text())["store"]
         return await enbanc("store", "status", "--store", url, check=False)
 
     async def stores(self) -> list[Process]:
-        """The three store nodes, the primary first."""
+        """The store nodes, the primary first."""
         while (status := await self._store_status()).returncode:
             await self.whole()
         pairs = zip(self.nodes("store"), status.stdout.splitlines(), strict=True)

@@ -5,7 +5,7 @@ An episode names its `fault`, which was fully in force from `start` to `end`, in
     away        the firms that had no server left
     announced   nothing else was wrong, and it lasted until every stream had to be paused
     down        single servers that could not answer
-    no_quorum   the store had no second disk
+    no_quorum   the store had no majority of its disks
     survivable  service had to go on meanwhile, at every gateway but those in `gateways`
 """
 

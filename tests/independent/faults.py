@@ -4,6 +4,7 @@ The same seed writes the same text again, so a lost token would soon be replaced
 could lose data therefore keep one firm frozen until every running session has been read back.
 """
 
+import argparse
 import asyncio
 import contextlib
 import random
@@ -21,7 +22,7 @@ from enbanc.lab.manifest import Process
 from tests.independent.cluster import Cluster
 from tests.independent.command import enbanc, until
 from tests.independent.record import Entry, now
-from tests.independent.recorder import Recorder
+from tests.independent.users import Users
 
 HOLD_S = 4
 SURVIVE_S = 12
@@ -31,8 +32,10 @@ Fault = Callable[[], Awaitable[None]]
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, clients: Recorder, rng: random.Random, key: str) -> None:
-        self.cluster, self.clients, self.rng, self.key = cluster, clients, rng, key
+    def __init__(self, cluster: Cluster, users: Users, options: argparse.Namespace) -> None:
+        self.cluster, self.users, self.clients, self.options = cluster, users, users.client, options
+        self.rng = random.Random(options.seed)
+        self.minority = len(cluster.nodes("store")) // 2
         self.firms = sorted({node.firm for node in cluster.nodes("worker")})
 
     def by_name(self) -> dict[str, Fault]:
@@ -43,9 +46,15 @@ class Faults:
         faults["kill-link"] = partial(self.hit, "kill", "link")
         faults["kill-coordinators"] = self.kill_coordinators
         faults["blackout"] = self.blackout
+        faults["overload"] = self.overload
         if all(len(self.cluster.servers(firm)) > 1 for firm in self.firms):
             faults |= {f"{how}-servers": partial(self.lose_servers, how) for how in ("kill", "freeze")}
+        if self.options.cut_twins:
+            faults["cut-twins"] = partial(self.cut_twins, "dport", "sport")
+            faults["cut-twins-one-way"] = partial(self.cut_twins, "dport")
+            faults["cut-twins-kill-servers"] = self.lose_unlinked_servers
         if self.cluster.nodes("store"):
+            faults["kill-minority"] = self.kill_minority
             faults |= {
                 f"{how}-primary": partial(self.hit, how, "store") for how in ("kill", "freeze", "term")
             }
@@ -91,6 +100,39 @@ class Faults:
                 with self.episode(f"{how} a server of every firm", survivable=True):
                     await asyncio.sleep(SURVIVE_S)
 
+    async def cut_twins(self, *ends: str) -> None:
+        with self.cluster.twins_cut(*ends), self.episode("every firm's servers cut apart", survivable=True):
+            await asyncio.sleep(SURVIVE_S)
+
+    async def lose_unlinked_servers(self) -> None:
+        """The copies that stand in had to be read, since no state could be sent."""
+        with self.cluster.twins_cut("dport", "sport"):
+            await self.lose_servers("kill")
+
+    async def overload(self) -> None:
+        """Requests pour in until as many wait as there are clients. Then a node of each central role dies."""
+        users, count = self.users, self.options.sessions
+
+        def pour() -> bool:
+            for _ in range(count // 4):
+                self.clients.spawn(users.ask_once(self.rng.choice(users.keys), self.rng.choice(users.bodies)))
+            return len(self.clients.queued) >= count
+
+        await until("a long queue", pour, every_s=1)
+        nodes = [self.rng.choice(self.cluster.nodes(role)) for role in ("gateway", "coordinator")]
+        primary = (await self.cluster.stores())[:1] if self.minority else []
+        await kill(node.pid for node in nodes + primary)
+        waiters = set(self.clients.queued)
+        await until("every waiter to start", lambda: not waiters & self.clients.queued)
+
+    async def kill_minority(self) -> None:
+        """As many store nodes as may fail stay dead, the primary among them, and sessions must carry on."""
+        nodes = (await self.cluster.stores())[: self.minority]
+        with processes.held(self.cluster.supervisor):
+            await kill(node.pid for node in nodes)
+            with self.episode("a minority of the store dead", survivable=True):
+                await asyncio.sleep(SURVIVE_S)
+
     async def reweigh(self) -> None:
         await enbanc("rosters", "weigh", "firm-01=2.5", "--dir", self.cluster.directory)
 
@@ -107,32 +149,33 @@ class Faults:
             await kill(node.pid for node in self.cluster.nodes("coordinator"))
 
     async def lone_primary(self) -> None:
-        """The primary runs on without its standbys, and then its disk is lost with all that it never sent."""
-        primary, *standbys = await self.cluster.stores()
-        await freeze(node.pid for node in standbys)
-        with self.episode("both standbys away", no_quorum=True):
+        """The primary runs on in a minority, whose disks are then lost with all that only they had."""
+        stores = await self.cluster.stores()
+        await freeze(node.pid for node in stores[self.minority :])
+        with self.episode("most store nodes away", no_quorum=True):
             await self._try_to_start()
-        await self._lose([primary, *standbys], "empty")
+        await self._lose(stores, "empty")
 
     async def lose_disk(self, disk: str, place: int) -> None:
-        """Only two nodes have the newest commits when one of those two loses its disk."""
+        """A bare majority has the newest commits when all but one of those nodes lose their disks."""
         stores = await self.cluster.stores()
-        async with self._frozen([stores[2].pid]):
+        behind = stores[-self.minority :]
+        async with self._frozen([node.pid for node in behind]):
             await asyncio.sleep(HOLD_S)
-            await self._lose([stores[place], stores[2]], disk)
+            await self._lose(stores[place : place + self.minority] + behind, disk)
 
     async def blackout(self, disk: str | None = None, place: int = 0) -> None:
         """Every process dies at once, `up` included. With `disk`, as in `lose_disk`."""
         stores = await self.cluster.stores() if disk else []
         if disk:
-            await freeze([stores[2].pid])
+            await freeze(node.pid for node in stores[-self.minority :])
             await asyncio.sleep(HOLD_S)
         commands = [
             psutil.Process(pid).cmdline() for pid in self.cluster.servers(self.rng.choice(self.firms))
         ]
         await asyncio.to_thread(self.cluster.crash)
-        if disk:
-            await self._swap_disk(stores[place], disk)
+        for node in stores[place : place + self.minority]:
+            await self._swap_disk(node, disk)
         sessions = list(self.clients.following)
         self.cluster.launch()
         async with self._frozen(list(await self.cluster.catch(commands))):
@@ -145,11 +188,12 @@ class Faults:
             await self.recovered()
 
     async def _lose(self, nodes: list[Process], disk: str) -> None:
-        """They all die, and the first comes back with another disk."""
+        """They all die, and the first, a minority, come back with other disks."""
         async with self._read_back_afterwards():
             with processes.held(self.cluster.supervisor):
                 await kill(node.pid for node in nodes)
-                await self._swap_disk(nodes[0], disk)
+                for node in nodes[: self.minority]:
+                    await self._swap_disk(node, disk)
 
     def _old_disk(self, node: Process) -> Path:
         return self.cluster.directory.with_name(f"old-{node.name}")
@@ -184,14 +228,8 @@ class Faults:
 
     async def _try_to_start(self) -> None:
         """Whatever the lawyers are doing, one new session is attempted during the fault."""
-
-        async def attempt() -> None:
-            if session := await self.clients.start(
-                self.key, {"prompt": "Notice", "max_tokens": 9, "seed": 1}
-            ):
-                await self.clients.follow(session)
-
-        self.clients.spawn(attempt())
+        body = {"prompt": "Notice", "max_tokens": 9, "seed": 1}
+        self.clients.spawn(self.users.ask_once(self.users.keys[0], body))
         await asyncio.sleep(HOLD_S)
 
     def _all_paused(self, firm: int) -> bool:

@@ -84,6 +84,16 @@ def _complete_with_a_draft(seen: Record) -> None:
     )
 
 
+def _answer_a_line_twice(seen: Record) -> None:
+    lines = seen.answered("results")[0]["body"]
+    lines.append(lines[0])
+
+
+def _queue_again(seen: Record) -> None:
+    for stream in seen.kinds["stream"]:
+        stream["waits"].append({"event": "queued", "at": stream["got"]})
+
+
 def _revive_a_key(seen: Record) -> None:
     next(entry for entry in seen.kinds["key"] if entry["status"] == 401)["status"] = 200
 
@@ -111,6 +121,8 @@ FORGERIES: list[Callable[[Record], None]] = [  # one for each rule, in their ord
     _fail_a_session,
     _start_twice,
     _complete_with_a_draft,
+    _answer_a_line_twice,
+    _queue_again,
     _revive_a_key,
     _crash_a_route,
     _log_a_prompt,

@@ -9,7 +9,8 @@ import gc
 import json
 import sys
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 from tests.independent.bodies import CLIENTS, THINGS
@@ -56,6 +57,19 @@ def with_evidence(file: Path, folder: Path, logs: Path, episodes: list[Entry]) -
     return Record(seen.entries + faults + read_lines(kept) + _leaks(logs, seen))
 
 
+def _coverage(seen: Record) -> Iterator[str]:
+    queued = {s["session"] for s in seen.kinds["stream"] if any(w["event"] == "queued" for w in s["waits"])}
+    long = [last["prompt_tokens"] for last in seen.last.values() if last["prompt"].startswith("Contract")]
+    lines = sum(len(entry["body"]) for entry in seen.answered("results"))
+    yield f"{len(queued)} queued, {lines} lines of batches"
+    yield f"{len(long)} on contracts of up to {max(long, default=0)} tokens"
+    for status in seen.answered("status"):
+        releases = Counter(
+            server["release"] for firm in status["body"]["firms"] for server in firm["servers"]
+        )
+        yield f"servers by release: {dict(releases)}"
+
+
 def report(seen: Record) -> int:
     """Print the verdict, and give the exit status."""
     tokens = sum(len(session["tokens"]) for session in seen.last.values())
@@ -63,6 +77,7 @@ def report(seen: Record) -> int:
     for name in ("masking", "cached_tokens", "frequency_penalty", "presence_penalty"):
         print(f"{sum(bool(session[name]) for session in seen.last.values())} with {name}")
     print(f"{len(seen.heavy())} of the heavy user, {len({s['roster'] for s in seen.last.values()})} rosters")
+    print(*_coverage(seen), sep="\n")
     breaches = check(seen)
     for rule in RULES:
         found = breaches.get(rule.__name__, [])

@@ -44,6 +44,14 @@ def _compact(body: Any) -> Any:
     return body | {"workers": [list(worker) for worker in seen]}
 
 
+def _payload(kind: str, body: Entry | None) -> Entry:
+    if kind != "upload":
+        return {"json": body}
+    form = aiohttp.FormData({"purpose": "batch"})
+    form.add_field("file", "\n".join(map(json.dumps, body["lines"])), filename="requests.jsonl")
+    return {"data": form}
+
+
 class Recorder:
     def __init__(self, urls: list[str], admin_key: str, rng: random.Random) -> None:
         self.urls, self.admin_key, self.rng = urls, admin_key, rng
@@ -53,6 +61,7 @@ class Recorder:
         self.labels = (f"job-{number}" for number in itertools.count())
         self.owners: dict[str, str] = {}
         self.following: dict[str, Entry] = {}  # the last event of each session that is being streamed
+        self.queued: set[str] = set()  # the sessions whose streams last said so
         self.tasks: list[asyncio.Task[Any]] = []
 
     def spawn(self, client: Coroutine[Any, Any, Any]) -> None:
@@ -73,9 +82,11 @@ class Recorder:
         limit = SILENCE if entry["kind"] == "stream" else PATIENCE
         try:
             async with self.http.request(
-                method, url + path, json=body, headers=headers, timeout=limit
+                method, url + path, headers=headers, timeout=limit, **_payload(entry["kind"], body)
             ) as reply:
-                if reply.content_type != "text/event-stream":
+                if reply.content_type == "application/jsonl":
+                    entry["body"] = list(map(json.loads, (await reply.read()).splitlines()))
+                elif reply.content_type != "text/event-stream":
                     entry["body"] = _compact(json.loads(await reply.read() or "null"))
                 entry["status"] = reply.status
                 yield reply
@@ -126,11 +137,19 @@ class Recorder:
         reader = next(self.labels)
         while True:
             entry = self.note("stream", session=session, reader=reader, after=after, status=0, events=[])
-            query, headers = self.rng.choice([(f"?after={after}", {}), ("", {"Last-Event-ID": str(after)})])
-            route = f"GET /v1/sessions/{session}/stream{query}"
+            entry["waits"] = []  # apart from the events, which show that a session is under way
+            query, headers = self.rng.choice([(f"&after={after}", {}), ("", {"Last-Event-ID": str(after)})])
+            route = f"GET /v1/sessions/{session}/stream?queued=1&reading=1{query}"
             with contextlib.suppress(*LOST):
                 async with self._exchange(entry, route, self.owners[session], None, headers) as response:
                     async for event in _events(response):
+                        if event["event"] == "queued":
+                            self.queued.add(session)
+                        elif event["event"] in ("reading", "commit", "done"):
+                            self.queued.discard(session)
+                        if event["event"] in ("queued", "reading"):
+                            entry["waits"].append(event)
+                            continue
                         entry["events"].append(event)
                         self.following[session] = event
                         if event["event"] == "done":

@@ -5,12 +5,12 @@ python -m tests.independent.run --dir state/independent
 
 import argparse
 import asyncio
-import random
+import gc
 import sys
 from pathlib import Path
 
 from enbanc.lab.conditions import load_conditions
-from tests.independent.cluster import Cluster
+from tests.independent.cluster import Cluster, enter_private_network, with_old
 from tests.independent.command import until
 from tests.independent.faults import Faults
 from tests.independent.judge import report, with_evidence
@@ -28,6 +28,9 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--coordinators", default="3")
     parser.add_argument("--gateways", default="2")
     parser.add_argument("--servers-per-firm", default="1")
+    parser.add_argument("--store-nodes", help="3 or 5")
+    parser.add_argument("--old", nargs="+", help="servers that run the last release, such as firm-00/0")
+    parser.add_argument("--cut-twins", action="store_true", help="also cut servers apart; needs nftables")
     parser.add_argument("--faults", nargs="+", help="names from faults.py; by default all, shuffled")
     return parser.parse_args(argv)
 
@@ -40,9 +43,11 @@ def record(options: argparse.Namespace) -> Record:
 
 
 async def _play(folder: Path, file: Path, options: argparse.Namespace) -> None:
-    names = ("store", "coordinators", "gateways", "servers_per_firm")
-    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in names]
-    cluster = Cluster(folder, load_conditions(options.conditions), flags)
+    names = ("store", "coordinators", "gateways", "servers_per_firm", "store_nodes")
+    flags = [f"--{name.replace('_', '-')}={value}" for name in names if (value := getattr(options, name))]
+    cluster = Cluster(
+        folder, load_conditions(options.conditions), flags, options.old and with_old(options.old)
+    )
     cluster.launch()
     try:
         await cluster.whole()
@@ -53,13 +58,14 @@ async def _play(folder: Path, file: Path, options: argparse.Namespace) -> None:
 
 
 async def _inject(cluster: Cluster, users: Users, options: argparse.Namespace) -> None:
-    rng = random.Random(options.seed)
-    faults = Faults(cluster, users.client, rng, users.keys[0])
+    faults, client = Faults(cluster, users, options), users.client
     by_name = faults.by_name()
     await faults.recovered()
     await faults.keep_old_disks()
-    for name in options.faults or rng.sample(list(by_name), len(by_name)):
-        await until("the load to return", lambda: len(users.client.following) >= options.sessions / 2)
+    for name in options.faults or faults.rng.sample(list(by_name), len(by_name)):
+        await until(
+            "the load to return", lambda: len({*client.following, *client.queued}) >= options.sessions / 2
+        )
         print(name, flush=True)
         with faults.episode(name, injected=True):
             await by_name[name]()
@@ -67,4 +73,8 @@ async def _inject(cluster: Cluster, users: Users, options: argparse.Namespace) -
 
 
 if __name__ == "__main__":
-    sys.exit(report(record(parse(sys.argv[1:]))))
+    chosen = parse(sys.argv[1:])
+    if chosen.cut_twins:
+        enter_private_network()
+    gc.disable()  # as in watch.py
+    sys.exit(report(record(chosen)))

@@ -19,6 +19,8 @@ def test_clients_see_every_promise_kept_through_faults(tmp_path):
     size = [
         "--sessions=20",
         "--tokens=80",
+        "--contracts=1",
+        "--batch=4",
         "--store=sqlite",
         "--coordinators=2",
         f"--conditions={conditions}",

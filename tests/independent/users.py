@@ -9,7 +9,14 @@ import re
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from tests.independent.bodies import Visit, make_bulk, make_requests, make_templates, make_visits
+from tests.independent.bodies import (
+    Visit,
+    make_bulk,
+    make_contracts,
+    make_requests,
+    make_templates,
+    make_visits,
+)
 from tests.independent.command import until
 from tests.independent.record import Entry, now, write_lines
 from tests.independent.recorder import Recorder
@@ -18,8 +25,8 @@ STALLED_S = 2
 
 
 class Users:
-    def __init__(self, client: Recorder, keys: list[str]) -> None:
-        self.client, self.keys, self.rng = client, keys, client.rng
+    def __init__(self, client: Recorder, keys: list[str], bodies: list[Entry]) -> None:
+        self.client, self.keys, self.bodies, self.rng = client, keys, bodies, client.rng
         self.closing = False
 
     async def lawyer(self, key: str, bodies: list[Entry]) -> None:
@@ -54,6 +61,42 @@ class Users:
                     text = (await client.about("read", session))["body"].get("text", "")[:keep]
                     words = [*re.findall(r"[A-Za-z,.;]+", text), "and the other party shall"]
                     body = body | {"prompt": " ".join([body["prompt"], *words])}
+
+    async def ask_once(self, key: str, body: Entry) -> str | None:
+        if session := await self.client.start(key, body):
+            await self.client.follow(session)
+        return session
+
+    async def negotiator(self, key: str, contracts: list[list[Entry]]) -> None:
+        """Draft clause after clause, and delete some sessions, whose stored text the others share."""
+        client = self.client
+        while not self.closing:
+            for body in self.rng.choice(contracts):
+                if self.closing or not (session := await self.ask_once(key, body)):
+                    await client.back_off()
+                elif self.rng.random() < 0.25:
+                    await client.about("read", session)
+                    await client.about("delete", session, "DELETE")
+
+    async def clerk(self, key: str, count: int) -> None:
+        """Run one batch after another. The last line of each is bad."""
+        client = self.client
+        while not self.closing:
+            lines = []
+            for max_tokens in [40] * count + [-1]:
+                label = next(client.labels)
+                body = self.rng.choice(self.bodies) | {"model": "enbanc", "max_tokens": max_tokens}
+                line = {"custom_id": label, "method": "POST", "url": "/v1/completions"}
+                lines.append(line | {"body": body | {"matter": label}})
+            file = (await client.insist("upload", "POST /v1/files", key, {"lines": lines}))["body"]["id"]
+            order = {"input_file_id": file, "endpoint": "/v1/completions", "completion_window": "24h"}
+            batch = (await client.insist("batch", "POST /v1/batches", key, order, label=file))["body"]
+            while batch["status"] in ("in_progress", "finalizing"):
+                await asyncio.sleep(1)
+                batch = (await client.insist("batch", f"GET /v1/batches/{batch['id']}", key))["body"]
+            for result in filter(None, (batch["output_file_id"], batch["error_file_id"])):
+                await client.insist("results", f"GET /v1/files/{result}/content", key)
+                await client.call("foreign", f"GET /v1/files/{result}/content", self.keys[0])
 
     async def heavy_user(self, key: str, bodies: list[Entry]) -> None:
         client = self.client
@@ -141,7 +184,7 @@ async def at_work(
             form = {"title": template[:9], "text": template}
             await client.insist("publish", "POST /v1/admin/precedents", admin_key, form)
         keys = [(await client.add_user(f"Lawyer {n}"))["key"] for n in range(max(8, sessions // 4))]
-        users = Users(client, keys)
+        users = Users(client, keys, bodies)
         for lane in range(sessions):
             key = keys[lane % len(keys)]
             client.spawn(
@@ -150,13 +193,20 @@ async def at_work(
         heavy = (await client.add_user("Heavy"))["key"]
         for _ in bulk:
             client.spawn(users.heavy_user(heavy, bulk))
+        contracts = make_contracts(client.rng, load.contracts, load.tokens)
+        for lane in range(load.contracts):
+            client.spawn(users.negotiator(keys[lane % len(keys)], contracts))
+        clerk = (await client.add_user("Clerk"))["key"]
+        if load.batch:
+            client.spawn(users.clerk(clerk, load.batch))
         for person in (users.onlooker(), users.worrier(), users.operator()):
             client.spawn(person)
         yield users
         users.closing = True
         await until("the last sessions to end", lambda: all(task.done() for task in client.tasks))
         await asyncio.gather(*client.tasks)
-        await asyncio.gather(*map(users.read_back, [*keys, heavy]))
+        await asyncio.gather(*map(users.read_back, [*keys, heavy, clerk]))
+        await client.insist("status", "GET /v1/admin/status", admin_key)
         await client.insist("rosters", "GET /v1/admin/rosters", admin_key)
     finally:
         for task in client.tasks:
