@@ -57,3 +57,12 @@ A fourth model, which wrote none of these, read them at cd7792a. It ran only the
 | `…dropped_inside_the_driver_is_only_lost` (53fb707) | As strict. The fault moved to the method that the store now calls, and the test still checks that it fired |
 
 After that verdict `test_a_change_outlives_its_command_and_its_primary` was put back as it had been. The outage is not mended, so the test can fail when the newcomer takes its seat before it is frozen.
+
+## The build that blends one firm too few
+
+A fifth model, which wrote neither, read d64c0af and 326f029. Together they leave both tests of that build **as strict as before**, and both passed when it ran them once at 2b4b2b0.
+
+They change only the broken build, and no assertion, fault, seed or limit. The build hides a firm from the engine, so `Panel.standing`, which pairs the roster's firms with the engine's counts, would raise in the coordinator's status.
+It now returns nothing. Only the gateway's report of what is slow reads that count, and no check does. The patch cannot pass the test by itself: the run must still write tokens, and they must differ from the reference.
+
+d64c0af alone was wrong. It assigned to the class, so the simulation's test would have left the stub in place for later tests in its process. 326f029 mends that.
