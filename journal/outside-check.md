@@ -395,3 +395,40 @@ Killing every process paused sessions for up to 21.8 s, and killing the store's 
 
 `6189bdd` then ran the same with `--mask --heavy 10`, beside two chaos runs and other tests. All 17 rules held over 11,031 sessions, 1,721 of them masked, and 3,810,334 tokens. No forgery was tried.
 Those chaos runs held every promise: 449,823 tokens on SQLite, and 1,519,417 on the replicated store. There `standby-power-slow-twin` paused sessions for 7.6 s against a goal of 5, and for 5.9 s at `861ccf0`, both on a busy machine.
+
+## The check of 0.4.0
+
+The checker was a model that wrote none of the product. It wrote its two new rules, for batches and the queue, from the manual. It had read the lab's code and the gateway's code for events, and read more to trace what failed.
+It added whole contracts, batches, an overload, cuts between twins, a worker of `e57d2b1`, and the loss of two store disks of five. None of the seventeen older rules changed.
+Before each fault the run waits for half of its clients to have a session, and a queued one now counts.
+
+### Smaller runs
+
+All had three firms at 60 µs a token and, but for one, 400 clients. The product was that of `90555ad`. Other work shared the 32-core machine, at load averages of up to 59.
+
+| Servers a firm | Store | Faults | Sessions | Result |
+| --- | --- | --- | --- | --- |
+| 2 | SQLite | A server of every firm killed; frozen. The check was still the old one | 2,255 | 17 of 17 rules held |
+| 4 | Five nodes | 9, with all that was added | 5,144 | 19 of 19 held, and all 19 forgeries were caught |
+| 2, all on two cores | SQLite | As the first, with contracts and a batch | 1,124 | 19 of 19 held |
+| 2, all on two cores | Five nodes | 5 survivable ones | | **Failed:** the queue had not drained 240 s after the load ended. No new session was written in any fault |
+| 4 | Five nodes | All, shuffled | | **Failed** in the sixth, `old-primary`: the store did not return in 240 s |
+| 2, with 20 clients | Three nodes | `blackout`, `old-primary` | | **Failed** in the same way |
+| 4 | Five nodes | 14 others, with a heavy user | 4,131 | **18 of 19 held:** six lines of batches had too many `cached_tokens` |
+
+**An old disk from before a change of addresses stopped the store.** `up` moves every store node when it restarts. A node that then came back with an earlier disk logged `not joining` for as long as the run waited, though the others had served under the new list.
+Others had restarted too, so the election needed it.
+
+**Bulk work counted its own reading as cached.** A new user's `flex` prompt of 56,000 tokens, which nobody had sent before, was sent back to the queue by lawyers who came after 0.5, 1.5 and 2.5 s.
+It ended with 10,544, 24,126 and 37,327 `cached_tokens`. Left alone it had none, and another user with the same prompt always had none, so nothing leaked.
+
+**A starved cluster admitted almost nobody.** In the fourth run, output fell from about 700 tokens/s to 40 to 70 for over three minutes, with 4 to 14 sessions writing in any 20 s and about 390 queued. That was not traced.
+
+### The 298 streams that did not carry on
+
+An earlier model ran an extended check on `dd8f875`, at a load average of 91. By its report 16 of 17 rules held, and carrying on flagged 298 streams. Its code and record were lost, so that run cannot be traced.
+
+The two starved runs show a likely cause. The rule takes a stream with any event as under way. Clients that ask for `?queued=1` get events while they wait, and if those count, the rule flags 186 to 391 streams in each of the seven faults.
+Every one was still queued, and had never had a token. The recorder keeps those events apart, so the rule sees what it always saw, and it flagged no stream in either run.
+
+The rule also wants a session to be both submitted and written during each fault. The manual does not promise that when the queue is longer than the fault, but any replacement would be looser, so it stands.
