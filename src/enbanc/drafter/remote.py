@@ -8,7 +8,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import I64, Lists, Records
 from enbanc.drafter.index import Index, claim, find
-from enbanc.drafter.messages import GUESS, GUESSES, Brief, Guesses, Hello
+from enbanc.drafter.messages import GUESS, GUESSES, SESSION, Brief, Guesses, Hello
 from enbanc.forest.trees import NONE
 from enbanc.jit import kernel, lean_kernel
 
@@ -18,6 +18,8 @@ _MOST_UNHEARD = 8 << 20
 """The bytes of briefs that may wait for a slow or frozen drafter."""
 _MOST_UNTAKEN = 8
 """The passes whose guesses may wait to be shown to the other drafter."""
+_MOST_REMEMBERED = 128
+"""About as many briefs as are ever sent between two calls of `take_unguessed`."""
 _GUESSES = msgspec.msgpack.Decoder(Guesses)
 
 
@@ -41,6 +43,17 @@ def _look_up(index: Index, kept: I64, digests: I64) -> Lists:
     return Lists(ends, entries, np.zeros(len(digests)))
 
 
+@kernel
+def _unguessed(index: Index, told: Records, ended: I64) -> float:
+    """Only the last row of each session counts."""
+    seen, sessions, lacking = set(ended), 0, 0
+    for session in told[::-1]:
+        if session["handle"] not in seen and session["size"] < session["horizon"]:
+            sessions, lacking = sessions + 1, lacking + (find(index, session["digest"]) == NONE)
+        seen.add(session["handle"])
+    return lacking / max(sessions, 1)
+
+
 class Remote:
     """Several engines may share one. `send` must not block."""
 
@@ -54,6 +67,8 @@ class Remote:
         self._ended: deque[tuple[int, int]] = deque()
         """The bytes sent up to each session's end, and its handle. Guesses come until that is heard."""
         self._untaken: deque[bytes] = deque(maxlen=_MOST_UNTAKEN)
+        self._told: deque[tuple[bytes, list[int]]] = deque(maxlen=_MOST_REMEMBERED)
+        """The sessions that the latest briefs changed and ended."""
 
     @property
     def owes(self) -> bool:
@@ -68,6 +83,7 @@ class Remote:
         payload = msgspec.msgpack.encode(brief)
         self._sent += len(payload)
         self._send(payload)
+        self._told.append((brief.sessions, brief.ended))
 
     def forget(self, handle: int) -> None:
         self.tell(Brief(ended=[handle]))
@@ -94,6 +110,13 @@ class Remote:
         guesses = b"".join(self._untaken)
         self._untaken.clear()
         return guesses
+
+    def take_unguessed(self) -> float:
+        """Of the sessions that have changed since the last call, the share whose next token has no guess."""
+        rows = np.frombuffer(b"".join(sessions for sessions, _ in self._told), SESSION)
+        ended = np.array([handle for _, handles in self._told for handle in handles], np.int64)
+        self._told.clear()
+        return _unguessed(self._index, rows, ended)
 
     def lists(self, digests: I64) -> Lists:
         """Its guesses after those prefixes, best first. A list that has not come is empty."""
