@@ -432,3 +432,38 @@ The two starved runs show a likely cause. The rule takes a stream with any event
 Every one was still queued, and had never had a token. The recorder keeps those events apart, so the rule sees what it always saw, and it flagged no stream in either run.
 
 The rule also wants a session to be both submitted and written during each fault. The manual does not promise that when the queue is longer than the fault, but any replacement would be looser, so it stands.
+
+### The full run
+
+`a777225` mended the count of cached tokens, and the same trial then gave none. `8e7ff44` mended the old disk for `up`. The product was then that of `a948a31`, and it was run once:
+
+```sh
+python -m tests.independent.run --dir D --conditions large-models --coordinators 6 --store-nodes 5 \
+  --old firm-00/0 --cut-twins --contracts 8 --batch 50 --mask --heavy 4
+```
+
+That is 24 firms of four servers, one of them a worker of `e57d2b1`, with two gateways and 400 clients. All 35 faults came in 15 minutes, in the default order, which had stopped the store before.
+The 32-core machine's load average reached 97, and other tests were still running when it began. **Eighteen rules of nineteen held.** All 19 forgeries were caught, though the rule that failed catches its own for nothing.
+
+| Sessions | Tokens | Queued | Masked | On contracts | The heavy user's | Lines of batches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10,143 | 3,033,843 | 6,087 | 1,342 | 156, of up to 56,098 tokens | 253 | 357, of which 7 were bad on purpose |
+
+**Four streams said `queued` after they had shown tokens.** All four sessions had begun to write in the last second before the store stopped in `empty-standby`, and one gateway then sent each a single such event.
+Every later read said `paused` or beyond, they went on with the others, and their tokens were right. By the code, the event comes from the gateway's list of waiters, which was presumably stale for want of the store.
+So the notice was false, and nothing shows that they were sent back. It still counts, and is not mended in `a948a31`.
+
+No stream stood or was cut in the six faults that sessions must carry on through. These are single trials, without the heavy user:
+
+| Fault | Longest pause of a stream, s |
+| --- | --- |
+| Every firm's servers cut apart, both ways; one way | 1.4; 1.3 |
+| A server of every firm killed; frozen; killed while cut apart | 1.8; 1.9; 1.5 |
+| The primary and a standby dead | 3.4 |
+| A gateway, a coordinator and the primary killed with 400 queued | 4.4, and a first token took 133 |
+| Every process killed, five times, four of them with two old or empty disks | 39 to 45 |
+
+All 95 servers of 0.4.0 logged a lost twin. Only the store nodes' logs had tracebacks, and none passed through enbanc's source files.
+
+Not covered: separate machines, lost unflushed writes, full or slow disks, cuts around the store, gateways or coordinators, wrong clocks, Transformers models and their real state, and a firm with only old workers.
+[`tests/README.md`](../tests/README.md#the-promises-and-their-rules) lists the promises that no rule covers.
