@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.queue.forecast import Forecast
-from enbanc.gateway.queue.gate import Gate
+from enbanc.gateway.queue.gate import Gate, Position
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store.tables.accounts import key_id
 from enbanc.wire.feed import Cancel
@@ -86,6 +86,20 @@ async def test_bulk_work_gives_way_in_mid_text_and_goes_on_afterwards(rig: Rig) 
     assert Cancel(job) in rig.puppet.heard
     await rig.puppet.commit(draft, [500])
     await shows(bulk, job, state="running", tokens=[500, 501])
+
+
+@pytest.mark.parametrize(("bulk", "told"), [(False, "commit"), (True, "queued")])
+async def test_a_stale_list_of_waiters_does_not_tell_a_lawyer_with_text_that_she_waits(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, bulk: bool, told: str
+) -> None:
+    session, asked = await rig.user.create(), asyncio.Event()
+    await rig.puppet.commit(session, [500])
+    async with rig.user.stream(session, "?queued=1") as stream:
+        assert (await stream.next()).name == "commit"
+        monkeypatch.setattr(Gate, "position", lambda *_: asked.set() or Position(7, 1, bulk))
+        await until(asked.is_set)
+        await rig.puppet.commit(session, [501])
+        assert (await stream.next()).name == told
 
 
 async def test_a_full_queue_refuses_at_once_and_cancelling_leaves_it(rig: Rig) -> None:

@@ -5,7 +5,6 @@ import time
 from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager
-from functools import partial
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.events import Queued, Reading
@@ -55,12 +54,14 @@ class SessionService:
             raise no_such_session()
         return transcript
 
-    def place(self, session_id: str, *, owned: bool = False) -> Queued | None:
+    def place(self, session_id: str, *, owned: bool = False, begun: bool = False) -> Queued | None:
         """Those whose prompts the firms have yet to read are the head of the queue.
 
         If the store has just said that it is `owned`, that is newer than admission's list of waiters.
+        So are the tokens of one that has `begun`, since only bulk work goes back to the queue.
         """
-        if not owned and (position := self._admission.position(session_id)):
+        position = None if owned else self._admission.position(session_id)
+        if position and (position.bulk or not begun):
             unread = sum(len(status.queue) for status in self._feeds.live.values())
             return Queued(unread + position.place, math.ceil(position.wait_s))
         place = self._feeds.place(session_id)
@@ -139,7 +140,7 @@ class SessionService:
     async def _events(
         self, session: Session, tail: Tail, after: int, heartbeat_s: float = math.inf, *, resumable: bool
     ) -> Events:
-        text = await self._catalog.text_stream(session)
+        text, session_id = await self._catalog.text_stream(session), session.id
 
         known, heard_at = 0, time.monotonic()
 
@@ -155,7 +156,7 @@ class SessionService:
 
         return events(
             *(session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave),
-            partial(self.place, session.id),
+            lambda: self.place(session_id, begun=bool(after or len(tail.tokens))),
             queued=session.state == "queued",
             heartbeat_s=min(heartbeat_s, self._config.heartbeat_s),
         )
