@@ -291,6 +291,7 @@ The records describe 0.3.0, and so do the words "open" and "partly fixed" in the
 - [A provider's button that reloads its page cannot return her (open)](bug-stop-providers-button-reloads.md)
 - [A slow sign-in was refused for ever](bug-stop-slow-sign-in-never-ends.md)
 - [Sessions went back and forth as slow](bug-stop-new-idle-heir-seems-well.md)
+- [An heir held back a session that was under way](bug-stop-new-heir-holds-back.md)
 
 ## Others
 

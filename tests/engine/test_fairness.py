@@ -265,3 +265,15 @@ def test_two_fifths_of_one_coordinator_hold_back_only_a_user_who_is_heavy_in_the
     submit(rig, "e", SHORT, max_tokens=9)
     play(rig, 1)
     assert ("e" in rig.engine.held_back) == waits
+
+
+def test_a_session_from_a_lost_coordinator_goes_on_while_its_users_new_ones_wait():
+    rig = court()
+    play(rig, 10)
+    request = submit(rig, "abcdef", LONG, max_tokens=30)
+    play(rig, 2)
+    rig.written["inherited"] = [7]
+    rig.engine.open("inherited", [*SHORT, 7], 1, request, rig.now, user=HEAVY, servers=bytes(1))
+    play(rig, 2)
+    assert "f" in rig.engine.held_back
+    assert len(rig.engine.states.entries["inherited"].tokens) > len(SHORT) + 1

@@ -137,10 +137,14 @@ class Feeds:
             self.silent[roster] = [firm for firm in dict.fromkeys(itertools.chain(*lacked)) if firm in least]
         self.on_status()
 
-    def place(self, session: str) -> int | None:
-        """Counted from 1 over all coordinators, or None if the session is in no queue."""
+    def place(self, session: str, *, begun: bool = False) -> int | None:
+        """Counted from 1 over all coordinators, or None if the session is in no queue.
+
+        One that has `begun` awaits no first token, whatever an old status says.
+        """
         queues = [status.queue for status in self.live.values()]
-        if (own := next((queue[session] for queue in queues if session in queue), None)) is None:
+        own = next((queue[session] for queue in queues if session in queue), None)
+        if own is None or (begun and not own.held_back):
             return None
         return 1 + sum(other < own for queue in queues for other in queue.values())
 

@@ -64,7 +64,7 @@ class SessionService:
         if position and (position.bulk or not begun):
             unread = sum(len(status.queue) for status in self._feeds.live.values())
             return Queued(unread + position.place, math.ceil(position.wait_s))
-        place = self._feeds.place(session_id)
+        place = self._feeds.place(session_id, begun=begun)
         return Queued(place, None) if place else None
 
     def reading(self, session_id: str) -> Reading | None:
