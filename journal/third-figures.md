@@ -9,7 +9,15 @@ Runs of 0.3.0 and of the way to 0.4.0. [Performance](../docs/performance.md) has
 | `peak`, `two-servers` | `9c9989d` | 14.34, 14.13, 13.98 | 8.56, 8.42, 8.27 | 16.14, 16.02, 15.97 | 3.09, 2.15, 1.78 s | 1.35, 1.31, 1.46 s |
 | `workday`, `large-models`, windows of 90 s | `e3bc456` | 13.15, 13.15, 13.48 | 5.83, 6.02, 5.88 | 19.35, 19.72, 19.65 | 1.93, 1.76, 1.78 s | 1.08, 1.17, 1.08 s |
 
-At `bca28454`, on another host, `workday` gave 11.29, 12.23 and 12.86. The gateway's admission and the changes for [five times the load](five-times.md) came between.
+The next series came before [the meter's mend](bad-runs.md). The source is `bca28454`, and `workday` had windows of 90 s.
+
+| Case | Slowest 1% | 0.3.0 | Median | First token, p99 | Longest pause, p99 | Read for each written |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak`, `large-models` | 19.97, 19.94, 20.04 | 3.61 (starved host), 15.24, 15.37 | 22.67, 22.56, 22.73 | 1.16, 1.19, 1.21 s | 0.99, 1.06, 1.09 s | 1.3 |
+| `peak`, `two-servers` | 14.58, 12.27, 13.66 | 8.56, 8.42, 8.27, in an earlier series | 16.13, 15.44, 15.93 | 1.71, 2.12, 1.75 s | 1.41, 5.96, 1.44 s | 1.2 |
+| `workday`, `large-models` | 11.29, 12.23, 12.86 | 5.70 (starved host), 6.08, 5.84 | 18.47, 18.51, 19.60 | 2.45, 2.42, 1.78 s | 2.01, 1.21, 1.09 s | 2.2 to 2.3 |
+
+The host was a little busy during the second runs. In the first of `workday`, 40 sessions queued.
 
 The opening rush counts for more in a window of 40 s than in the default 90. In one such window at `249c51a`, `workday` gave 12.96 and a median of 19.09.
 With networks of 10, 5 and 0 Gbit/s inside the firms, the slowest 1% of `peak` under `large-models` was 17.6 (on a busy host), 17.3 and 16.0, in single runs of `bb60af4`. [The journal](overload.md#past-capacity-with-24-firms) has the figures past capacity, and for batches.
