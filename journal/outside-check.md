@@ -467,3 +467,19 @@ All 95 servers of 0.4.0 logged a lost twin. Only the store nodes' logs had trace
 
 Not covered: separate machines, lost unflushed writes, full or slow disks, cuts around the store, gateways or coordinators, wrong clocks, Transformers models and their real state, and a firm with only old workers.
 [`tests/README.md`](../tests/README.md#the-promises-and-their-rules) lists the promises that no rule covers.
+
+### The full run, repeated
+
+`ed1689f` mended the false `queued`, and `481e03b` [another breach of that rule](bug-stop-new-heir-holds-back.md). Another model, which wrote neither the product nor the check, then ran `481e03b` once, with the same command, seed and rules.
+The 35 faults came in the same order, and the load average reached 91. **All nineteen rules held.** The forgeries were not repeated.
+
+| Sessions | Tokens | Queued | Masked | On contracts | The heavy user's | Lines of batches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11,187 | 3,358,849 | 5,991 | 1,490 | 167, of up to 56,098 tokens | 265 | 459 |
+
+The longest pause was 3.5 s in the six faults that sessions must carry on through, and 46 s when every process was killed. In the overload, a first token took 152 s.
+The false event had struck four sessions of 10,143, in one fault, so one clean run is weak evidence by itself that it is gone.
+
+**Counting queued sessions makes the wait before each fault looser.** The same model read that change in `run.py`. The wait used to need 200 sessions under way, and now one under way and 199 queued would do.
+A cluster that came back admitting only a few would pass it, and the next fault would meet few streams. Every session under way must still move on after each fault, but no rule asks how many there are.
+It made no difference to either full run: by their records, at least 271 sessions were under way as each fault began, so the old condition was met too.
