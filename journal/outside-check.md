@@ -483,3 +483,4 @@ The false event had struck four sessions of 10,143, in one fault, so one clean r
 **Counting queued sessions makes the wait before each fault looser.** The same model read that change in `run.py`. The wait used to need 200 sessions under way, and now one under way and 199 queued would do.
 A cluster that came back admitting only a few would pass it, and the next fault would meet few streams. Every session under way must still move on after each fault, but no rule asks how many there are.
 It made no difference to either full run: by their records, at least 271 sessions were under way as each fault began, so the old condition was met too.
+The wait was therefore put back as it had been, and counts only sessions under way.

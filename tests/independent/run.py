@@ -63,9 +63,7 @@ async def _inject(cluster: Cluster, users: Users, options: argparse.Namespace) -
     await faults.recovered()
     await faults.keep_old_disks()
     for name in options.faults or faults.rng.sample(list(by_name), len(by_name)):
-        await until(
-            "the load to return", lambda: len({*client.following, *client.queued}) >= options.sessions / 2
-        )
+        await until("the load to return", lambda: len(client.following) >= options.sessions / 2)
         print(name, flush=True)
         with faults.episode(name, injected=True):
             await by_name[name]()
