@@ -70,7 +70,9 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         await user.assert_right(bulk + lawyers)
         expected = await asyncio.to_thread(reference, cluster.directory, LINES)
         assert await texts_of_batch(cluster, batch) == [each["text"] for each in expected]
-        history = (await user.get("/v1/sessions?limit=200"))["data"]
+        history = (page := await user.get("/v1/sessions?limit=200"))["data"]
+        while page["next"]:
+            history += (page := await user.get(f"/v1/sessions?limit=200&before={page['next']}"))["data"]
         bodies = [*LINES, *(each.body for each in (*bulk, *lawyers, cancelled))]
         assert sorted(each["seed"] for each in history) == sorted(body["seed"] for body in bodies)
         view = await user.session(cancelled)

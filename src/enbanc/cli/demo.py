@@ -33,8 +33,14 @@ def demo(
         ),
     ] = None,
     port: Annotated[
-        int, Option(min=0, max=65535, help="The gateway's port.", show_default="8400, or any free one")
-    ] = 0,
+        int | None,
+        Option(
+            min=0,
+            max=65535,
+            help="The gateway's port; 0 for any free one.",
+            show_default="8400, or any free one",
+        ),
+    ] = None,
     real: Annotated[bool, Option("--real", help="Use three fine-tunes of a real language model.")] = False,
     base: Annotated[str, Option(help="With --real: the model's name on the model hub.")] = _BASE,
     steps: Annotated[int, Option(min=1, help="With --real: the steps of each firm's tuning.")] = 20,
@@ -44,7 +50,8 @@ def demo(
     with orderly(), contextlib.closing(Bars()) as bars:
         models = _real_models(base, home.root / "models", steps, bars) if real else []
         messages.print("Starting the cluster. The first start also builds the models and compiles.")
-        with running(home, None, Options(port=port, preferred_port=8400, models=models), bars) as cluster:
+        options = Options(port=port or 0, preferred_port=8400 if port is None else 0, models=models)
+        with running(home, None, options, bars) as cluster:
             bars.close()
             manifest = cluster.manifest
             asyncio.run(_write_sample(manifest, home.current_roster().vocabulary.chat))
