@@ -66,3 +66,10 @@ They change only the broken build, and no assertion, fault, seed or limit. The b
 It now returns nothing. Only the gateway's report of what is slow reads that count, and no check does. The patch cannot pass the test by itself: the run must still write tokens, and they must differ from the reference.
 
 d64c0af alone was wrong. It assigned to the class, so the simulation's test would have left the stub in place for later tests in its process. 326f029 mends that.
+
+## A history of more than one page
+
+`test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overload` failed at 481e03b5. It had needed 297 sessions to make a queue, and listed only the newest 200. It now reads every page.
+A model that did not write that change read it, and found it as strict.
+
+In the same run two demos both took port 8400, since a port that is only reserved can be reserved again. `demo --port 0` now takes any free one. Two that start together with no `--port` can still collide.
