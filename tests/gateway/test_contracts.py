@@ -35,15 +35,15 @@ async def test_a_prefill_is_masked_and_read_like_a_session_but_never_listed(rig:
 async def test_a_prefill_is_erased_with_a_later_draft_of_hers_or_after_an_hour(rig: Rig) -> None:
     other = await rig.client("Bea")
     hers = (await other.call("POST", "/v1/prefills", 201, json={"prompt": CONTRACT}))["id"]
-    earlier, draft, later = await prefill(rig), await rig.user.create(f"{CONTRACT}Fees"), await prefill(rig)
-    kept = await rig.user.create(max_tokens=1)
+    earlier, draft = await prefill(rig), await rig.user.create(f"{CONTRACT}Fees")
+    await rig.user.call("DELETE", f"/v1/sessions/{draft}")
+    later, kept = await prefill(rig), await rig.user.create(max_tokens=1)
     for session in (hers, later, kept):
         await rig.puppet.commit(session, [500])
 
     async def left() -> set[str]:
         return {each.id for each in await rig.store.sessions.get_many([hers, earlier, draft, later, kept])}
 
-    await rig.user.call("DELETE", f"/v1/sessions/{draft}")
     await until(lambda: Cancel(earlier, deleted=True) in rig.puppet.heard)
     await rig.store.uptime.advance(59)
     await retention.expire(rig.store)

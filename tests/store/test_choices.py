@@ -122,7 +122,7 @@ async def test_lost_rows_are_an_error_and_no_forgotten_hide(
         places.append({"parent": await rig.user.create(PROMPT, mask={"hide": ["kite"]})})
     for sql in loss:
         await rig.store.database.write(sql)
-    await rig.user.create(PROMPT, matter="Sale")  # It is not masked, and must not start the matter anew.
+    await rig.user.create(PROMPT, matter="Sale", mask=False)  # It must not start the matter anew.
     for place, route in itertools.product(places, ["/v1/masks", "/v1/sessions"]):
         refusal = await rig.user.call("POST", route, 503, json={"prompt": PROMPT, "mask": True, **place})
         assert refusal["error"]["code"] == "store_damaged"

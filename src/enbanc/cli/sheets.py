@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.domain.normal_forms import decomposed
+from enbanc.domain.people import fold
 from enbanc.domain.prompts import tidy
 from enbanc.errors import Explained
 
@@ -32,11 +32,11 @@ class Person(NamedTuple):
 
     @property
     def by_name(self) -> tuple[str, str]:
-        return _fold(self.firm), _fold(self.name)
+        return fold(self.firm), fold(self.name)
 
     @property
     def by_email(self) -> tuple[str, str] | None:
-        return (_fold(self.firm), _fold(self.email)) if self.email else None
+        return (fold(self.firm), fold(self.email)) if self.email else None
 
     @property
     def id(self) -> str:
@@ -87,22 +87,18 @@ def _rows(text: str, delimiter: str) -> Iterator[_Row]:
         raise SheetError(f"line {line}: {error}; look for an unclosed quote") from None
 
 
-def _fold(text: str) -> str:
-    return " ".join(decomposed(tidy(text)).casefold().replace("’", "'").split())
-
-
 def _titles(row: _Row) -> list[str]:
-    return ["email" if _EMAIL.fullmatch(title) else title for title in map(_fold, row.cells)]
+    return ["email" if _EMAIL.fullmatch(title) else title for title in map(fold, row.cells)]
 
 
 def _check_quotes(header: list[str], rows: list[_Row], end: _Row, delimiter: str) -> None:
     """An unclosed quote runs on to the end of the file or to the next quote, and hides the rows between."""
     at = header.index("firm")
-    firms = {_fold(row.cells[at]) for row in rows if len(row.cells) > at} - {""}
+    firms = {fold(row.cells[at]) for row in rows if len(row.cells) > at} - {""}
 
     def is_row(line: str) -> bool:
         cells = line.split(delimiter)
-        return len(cells) == len(header) or (len(cells) > max(at, 1) and _fold(cells[at]) in firms)
+        return len(cells) == len(header) or (len(cells) > max(at, 1) and fold(cells[at]) in firms)
 
     suspects = [row for row in rows if any(is_row(x) for cell in row.cells for x in cell.split("\n")[1:])]
     if suspects or end.cells != [_END]:
@@ -153,4 +149,4 @@ def _distinct(found: Iterable[tuple[Person, _Row]]) -> list[Person]:
 
 
 def _said(row: _Row) -> list[str]:
-    return [_fold(cell) for cell in row.cells if cell]
+    return [fold(cell) for cell in row.cells if cell]

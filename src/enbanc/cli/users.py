@@ -20,6 +20,7 @@ from enbanc.cli import remote
 from enbanc.cli.administration import as_admin, day, table
 from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
+from enbanc.domain.people import fold
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
 from enbanc.gateway.routes.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
 from enbanc.gateway.routes.keys import Issued, KeyView, Revoked
@@ -37,7 +38,7 @@ _BATCH = 500
 @as_admin
 def add(client: Client, name: str, firm: Annotated[str, Option(help="The user's firm.")]) -> None:
     """Create a user, and print their key. It is never shown again."""
-    if any((user.name, user.firm) == (name, firm) for user in accounts(client)):
+    if any((fold(user.name), fold(user.firm)) == (fold(name), fold(firm)) for user in accounts(client)):
         remote.note("this is a new user beside one of the same name; `enbanc users key` replaces a lost key")
     typer.echo(client.call("POST", _USERS, Issued, NewUser(name, firm)).key)
 
@@ -99,7 +100,7 @@ def list_(client: Client, firm: Annotated[str | None, Option(help="Only this fir
                 user.email,
             ]
             for user in accounts(client)
-            if firm in (None, user.firm)
+            if firm is None or fold(firm) == fold(user.firm)
             for key in user.keys
         ),
     )
@@ -131,7 +132,7 @@ def mask(
     if who or firm or off:
         if (user := find_user(client, who) if who else None) is None and who:
             raise ClientError("no user has this name or id; `enbanc users list` shows them")
-        if firm and all(each.firm != firm for each in users.values()):
+        if firm and all(fold(each.firm) != fold(firm) for each in users.values()):
             remote.note("no user has this firm yet; it must be spelt as in `enbanc users list`")
         client.call("PUT", _MASKING, AlwaysMasked, MaskingRule(not off, user.id if user else None, firm))
     listed = client.call("GET", _MASKING, AlwaysMasked)
@@ -183,7 +184,9 @@ def _unknown(people: list[Person], known: list[Person]) -> Iterator[Person]:
 
 
 def find_user(client: Client, who: str) -> Account | None:
-    users = [user for user in accounts(client) if who in (user.id, user.name, user.email or None)]
+    users = [
+        user for user in accounts(client) if fold(who) in (user.id, fold(user.name), fold(user.email) or None)
+    ]
     if len(users) > 1:
         choices = ", ".join(f"{user.id} ({user.email or user.firm})" for user in users)
         raise ClientError(f"several users are called {who}; give one of these ids: {choices}")

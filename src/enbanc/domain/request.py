@@ -91,7 +91,7 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """Switches for the chat template, such as `enable_thinking`."""
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
     mask: bool | AskedTerms | None = None
-    """Whether to hide names from the firms, perhaps with terms of one's own. None follows the parent."""
+    """Whether to hide names, perhaps with terms of one's own. None follows its matter and sources."""
     service_tier: Literal["auto", "default", "flex", "scale", "priority", "fast", "ultrafast"] = "auto"
     """`flex` is bulk work, which uses only what the lawyers leave. The others are all `default`."""
 
@@ -130,15 +130,20 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
         return self.prompt if isinstance(self.prompt, str) else ""
 
 
-class ResponseSessionRequest(SessionRequest, frozen=True, kw_only=True):
+class ConversationRequest(SessionRequest, frozen=True, kw_only=True):
+    """What a chat becomes."""
+
+    referred: tuple[str, ...] = ()
+    """The sessions whose texts it holds. What any of them hid stays hidden."""
+
+
+class ResponseSessionRequest(ConversationRequest, frozen=True, kw_only=True):
     """What a request to the Responses API becomes. Its clients take a cut-off text for a failure."""
 
     default_max_tokens: ClassVar[int] = sys.maxsize
     id_prefix: ClassVar[str] = "resp_"
     """Without it LangChain's old format passes a response's text back with no id, and so unmasked."""
     instructions_length: int | None = None
-    referred: tuple[str, ...] = ()
-    """The sessions whose texts it holds. What any of them hid stays hidden."""
 
 
 class PrefillRequest(SessionRequest, frozen=True, kw_only=True):

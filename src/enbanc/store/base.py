@@ -20,6 +20,7 @@ from enbanc.store.tables.scopes import Scopes
 from enbanc.store.tables.search import SearchIndex
 from enbanc.store.tables.sessions import Sessions
 from enbanc.store.tables.timings import Timings
+from enbanc.store.tables.unstarted import Unstarted
 from enbanc.store.tables.uptime import Uptime
 from enbanc.store.tables.usage import Usage
 
@@ -47,6 +48,7 @@ class Store:
         self.registry = Registry(database)
         self.scopes = Scopes(database)
         self.timings = Timings(database, self._history)
+        self.unstarted = Unstarted(database)
         self.uptime = Uptime(database)
 
     async def close(self) -> None:

@@ -86,8 +86,8 @@ async def test_a_rule_to_mask_always_reaches_the_lines_that_have_not_started(des
     await desk.rig.admin.call("PUT", "/v1/admin/masking", json={"firm": "firm-00", "always": True})
     batch = await desk.ended(batch)
     ids = [each["response"]["body"]["id"] for each in await desk.records(batch.output_file_id)]
-    assert [bool((await desk.rig.store.sessions.get(each)).masking) for each in ids] == [False, False, True]
-    assert await desk.failures(batch) == [("ids", "invalid_value")]
+    assert [bool((await desk.rig.store.sessions.get(each)).masking) for each in ids] == [True]
+    assert await desk.failures(batch) == [("0", "failed"), ("1", "failed"), ("ids", "invalid_value")]
 
 
 @on_both_databases

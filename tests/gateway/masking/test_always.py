@@ -7,6 +7,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from enbanc import client
+from enbanc.cli.users import find_user
 from enbanc.gateway.masking.detector import Detector
 from tests.gateway.rig import Client, Rig
 
@@ -84,3 +86,11 @@ async def test_the_command_sets_and_lists_rules(rig: Rig) -> None:
     assert "Ada" in listed and "Roe/Cook LLP" in listed
     assert await is_masked(rig, rig.user)
     assert "Ada" not in await command("Ada", "--off")
+
+
+async def test_an_address_names_her_users_whatever_its_capitals(rig: Rig) -> None:
+    people = [{"name": "Jo Li", "firm": "a", "email": email} for email in ("Jo@Firm.test", "jo@firm.test")]
+    made = await rig.admin.call("POST", "/v1/admin/users/batch", 201, json={"users": people})
+    with pytest.raises(client.ClientError) as refusal:
+        await asyncio.to_thread(find_user, client.Client(rig.url, rig.admin.key), "jo@firm.test")
+    assert all(each["id"] in str(refusal.value) for each in made["data"])

@@ -1,7 +1,7 @@
 """One line of an input file: what it asks for, and how its sessions start."""
 
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -9,7 +9,7 @@ import msgspec
 import structlog
 
 from enbanc.chores import describe
-from enbanc.domain.request import RequestError, SessionRequest, parse_object
+from enbanc.domain.request import RequestError, SessionRequest, convert, parse_object
 from enbanc.gateway.batches.uploads import BLANK
 from enbanc.gateway.context import MAX_BODY, Gateway, require_few_brackets
 from enbanc.gateway.http.replies import ApiError
@@ -19,8 +19,10 @@ from enbanc.gateway.starting.intake import Ask, Asker
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.batches import LineResult
 from enbanc.store.tables.files import LARGEST_PIECE
+from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
+_HIDE = b'"hide"'
 _NAMES = {
     "/v1/completions": ("prompt", "max_tokens"),
     "/v1/chat/completions": ("messages", "max_completion_tokens"),
@@ -35,6 +37,8 @@ class Line:
     content: bytearray = field(default_factory=bytearray)
     body: requests.Fields = field(default_factory=dict)
     delivery: Delivery | None = None
+    may_hide: bool = False
+    """Whether it has a field or a string called `hide`. That is known even if it cannot be parsed."""
     _completions: list[SessionRequest] = field(default_factory=list)
 
     def check(self, endpoint: str) -> None:
@@ -59,12 +63,40 @@ class Line:
             self.result = msgspec.structs.replace(self.result, choices=choices, n=n)
 
     async def start(self, gateway: Gateway, asker: Asker, endpoint: str) -> None:
-        """Saves its sessions, unless they are there. It raises only what is no fault of the line's."""
-        with self._refusing(), requests.explained(self.body, *_NAMES[endpoint]):
-            await gateway.intake.start_all(asker, await self._ask(gateway, asker))
+        """Saves its sessions, or else its Hides. It raises only what is no fault of the line's."""
+        if not self.result.failure:
+            with self._refusing(), requests.explained(self.body, *_NAMES[endpoint]):
+                await gateway.intake.start_all(asker, await self._ask(gateway, asker))
+        if self.result.failure and self.may_hide:
+            await self._keep_hides(gateway, asker)
+
+    def heed(self, unsaved_hides: Mapping[str, LineResult]) -> None:
+        """Refuses it if it may rely on an earlier line's Hides that could not be kept."""
+        if self.delivery and self.delivery.matter.strip() and not self.result.failure:
+            for key in "", matter_key(self.delivery.matter):
+                if (earlier := unsaved_hides.get(key)) and earlier.place < self.result.place:
+                    message = (
+                        f"line {earlier.line} has terms to hide that could not be kept; correct it first"
+                    )
+                    self.refuse(ApiError(400, "earlier_hide_failed", message, "mask"))
 
     def refuse(self, error: ApiError) -> None:
         self.result = failed(self.result, error)
+
+    async def _keep_hides(self, gateway: Gateway, asker: Asker) -> None:
+        key: str | None = ""
+        try:
+            envelope = _parsed(bytes(self.content).rstrip(BLANK))
+            fields = envelope | body if isinstance(body := envelope.get("body"), dict) else envelope
+            label, mask = fields.get("matter") or "", fields.get("mask")
+            if isinstance(label, str):
+                key = matter_key(label) if label.strip() else None
+            parent = None if key else fields.get("previous_response_id")
+            if isinstance(mask, dict) and mask.get("hide") and (key is not None or parent):
+                hides = {"matter": label, "parent": parent, "mask": {"hide": mask["hide"]}}
+                await gateway.intake.keep_hides(asker, convert(hides, SessionRequest))
+        except RequestError:
+            self.result = msgspec.structs.replace(self.result, unsaved_hides=key)
 
     async def _ask(self, gateway: Gateway, asker: Asker) -> Ask:
         if isinstance(self.delivery, ResponseRequest):
@@ -121,12 +153,15 @@ def failed(result: LineResult, error: ApiError) -> LineResult:
 
 async def read(store: Store, file: str, count: int) -> AsyncIterator[Line]:
     """Each of a file's `count` requests. An erased one is empty, and an overlong one is cut short."""
-    line = Line(LineResult(1, None, None))
+    line, seam = Line(LineResult(1, None, None)), b""
     async for pieces in store.files.pieces(file):
         for piece in pieces:
             while line.result.place < piece.place:
                 yield line
                 line = Line(LineResult(line.result.place + 1, None, None))
+            if piece.place:
+                line.may_hide |= _HIDE in seam + piece.content
+                seam = piece.content[1 - len(_HIDE) :]
             # A line of which a piece was given up as lost must not run without it.
             if piece.place and len(line.content) == piece.part * LARGEST_PIECE <= MAX_BODY:
                 line.result = LineResult(piece.place, piece.line, None)

@@ -9,7 +9,6 @@ import hashlib
 import time
 from collections.abc import Iterable, Sequence
 
-from enbanc.domain.request import Sampling
 from enbanc.gateway.batches import lines, results
 from enbanc.gateway.batches.lines import Line
 from enbanc.gateway.context import Gateway
@@ -51,6 +50,8 @@ class Run:
         self._started: dict[int, tuple[LineResult, list[str]]] = {}
         """Those with sessions and no result yet."""
         self._waiting = 0
+        self._unsaved_hides: dict[str, LineResult] = {}
+        """The first line with each `LineResult.unsaved_hides`."""
 
     async def run(self) -> None:
         """Until the batch has ended, or another gateway has taken it."""
@@ -95,7 +96,12 @@ class Run:
                 progress.add(result)
                 self._settled.add(result.place)
                 self._repeats(result)
+                self._note_unsaved_hides(result)
         return progress
+
+    def _note_unsaved_hides(self, result: LineResult) -> None:
+        if result.unsaved_hides is not None:
+            self._unsaved_hides.setdefault(result.unsaved_hides, result)
 
     def _repeats(self, result: LineResult) -> bool:
         if result.custom_id is None:
@@ -143,13 +149,16 @@ class Run:
             for line in fresh:
                 line.refuse(results.stopped(stop))
         elif user:
-            self._wave = await self._start(user, fresh)
+            hiding = [line for line in wave if line.result.failure and line.may_hide and line.content]
+            for line in fresh:
+                line.heed(self._unsaved_hides)
+            self._wave = await self._start(user, fresh + hiding)
         postponed = {line.result.place for line in self._wave}
         for result in (line.result for line in wave):
             if not result.failure and result.place not in postponed:
                 self._started[result.place] = result, results.sessions_of(self._batch, result)
                 self._waiting += result.choices
-        await self._record([line.result for line in wave if line.result.failure])
+        await self._record([x.result for x in wave if x.result.failure and x.result.place not in postponed])
         return not postponed
 
     async def _why_erased(self) -> ApiError:
@@ -160,7 +169,7 @@ class Run:
         """A line that may be masked starts alone, so what it hides in its matter holds for later lines."""
         size = count = 0
         while (line := self._ahead) and count < _LINES_A_WAVE and size < _BYTES_A_WAVE:
-            alone = one_by_one or (_may_be_masked(line.delivery) and not self._batch.stop_reason)
+            alone = one_by_one or (_may_be_masked(line) and not self._batch.stop_reason)
             if alone and self._wave:
                 return
             self._wave.append(line)
@@ -219,6 +228,7 @@ class Run:
             await self._store.batches.record(self._batch.id, final)
             for result in final:
                 self._progress.add(result)
+                self._note_unsaved_hides(result)
                 self._started.pop(result.place, None)
 
     async def _open_sessions(self) -> dict[str, str | None]:
@@ -234,5 +244,13 @@ class Run:
             await asyncio.gather(*map(cancel, ids[at : at + _CANCELS_AT_ONCE]))
 
 
-def _may_be_masked(asked: Sampling | None) -> bool:
-    return bool(asked and (asked.mask or getattr(asked, "previous_response_id", None)))
+def _may_be_masked(line: Line) -> bool:
+    asked = line.delivery
+    return line.may_hide or bool(
+        asked
+        and (
+            asked.mask
+            or (asked.matter and asked.mask is None)
+            or getattr(asked, "previous_response_id", None)
+        )
+    )

@@ -3,12 +3,12 @@
 import msgspec
 from aiohttp import web
 
+from enbanc.domain.people import fold
 from enbanc.domain.request import RequestError
 from enbanc.gateway.context import body, require_admin
 from enbanc.gateway.http.replies import ApiError, reply
-from enbanc.gateway.routes.admin import Name
+from enbanc.gateway.routes.admin import Name, change_id
 from enbanc.store import Store
-from enbanc.store.tables.accounts import ALWAYS_MASKED
 
 routes = web.RouteTableDef()
 
@@ -35,14 +35,18 @@ async def show(request: web.Request) -> web.Response:
 
 @routes.put("/v1/admin/masking")
 async def change(request: web.Request) -> web.Response:
-    store, rule = (await require_admin(request)).store, await body(request, MaskingRule)
+    gateway, rule = await require_admin(request), await body(request, MaskingRule)
+    store = gateway.store
     if (rule.user is None) == (rule.firm is None):
         raise RequestError("give either user or firm", "user")
     if rule.user and all(user.id != rule.user for user in await store.accounts.users()):
         raise ApiError(404, "user_not_found", "no user has this id", "user")
-    name = f"{ALWAYS_MASKED}user/{rule.user}" if rule.user else f"{ALWAYS_MASKED}firm/{rule.firm}"
-    await store.registry.put(name, b"yes" * rule.always)  # Backups would take a deletion for a loss.
-    await store.registry.note_change()
+    name = f"user/{rule.user}" if rule.user else f"firm/{rule.firm}"
+    await store.accounts.set_always_masked(name, rule.always, change_id(request))
+    if rule.always:
+        firm = fold(rule.firm) if rule.firm else None
+        users = [x.id for x in await store.accounts.users() if x.id == rule.user or fold(x.firm) == firm]
+        await gateway.intake.withdrawals.after_rule(users)
     return reply(await _listed(store))
 
 

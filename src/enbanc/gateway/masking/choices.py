@@ -6,9 +6,12 @@ says she had seen. So it makes no difference when a request lands, or how often.
 A request has scopes, nearest first: its own, and those of the sessions whose words it has. It changes only
 its own. There a release ends the Hide itself. Of a further scope's Hide it notes which one it ended, and so
 frees the term only for the drafts that come through the nearer scope.
+
+A release speaks only for the lines of drafts that it was made in. Where it meets a name that another line
+masked, the name stays masked, by a Hide in the request's own scope.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
 
 from enbanc.domain.masks import MAX_TERMS, Terms
 from enbanc.domain.request import RequestError
@@ -17,20 +20,26 @@ from enbanc.store.tables.scopes import NEW, Choice
 
 MOST_INHERITED = 10_000
 _UNCHOSEN = Choice(())
+_LINES_NOTED = 20
+"""By one release. In a line that it has forgotten, the name is masked again."""
 
 
 class Choices:
     """Those of a request's scopes, by `term_key`, as the request changes them."""
 
-    def __init__(self, own: Iterable[Choice], further: Mapping[str, Iterable[Choice]]) -> None:
+    def __init__(
+        self, own: Iterable[Choice], further: Mapping[str, Iterable[Choice]], scope: str = ""
+    ) -> None:
+        """`scope` names its own."""
+        self._scope, self._asked = scope, set[str]()
         self._before = _by_key(own)
         self._own = dict(self._before)
         self._further: dict[str, dict[str, Choice]] = {}
         """Each term's scopes, nearest first."""
         spellings = set[str]()
-        for scope, choices in further.items():
+        for name, choices in further.items():
             for key, choice in _by_key(choices).items():
-                self._further.setdefault(key, {})[scope] = choice
+                self._further.setdefault(key, {})[name] = choice
                 spellings.update(choice.spellings)
             require_few(len(spellings))
 
@@ -42,6 +51,24 @@ class Choices:
             ended = {scope: each.hidden_at for scope, each in further.items() if 0 < each.hidden_at <= known}
             kept = own if own.hidden_at > known else choice
             self._own[key] = Choice(kept.spellings, kept.hidden_at, own.ended | ended)
+            self._asked.add(key)
+
+    def heed(
+        self, line: str, scopes: Collection[str], masked: Callable[[], Iterable[str]], inherited: Set[str]
+    ) -> None:
+        """Keeps hidden what a line has `masked`, unless she released it there or in continuing it."""
+        foreign = {
+            key
+            for key in self._own.keys() | (self._further.keys() & inherited)
+            if not (self._is_released_for(key, line, scopes) or self._standing(key))
+        }
+        for term in masked() if foreign else ():
+            if (key := term_key(term)) in foreign and key in self._asked:
+                own = self._own[key]
+                noted = [*(name for name, hide in own.ended.items() if not hide), line][-_LINES_NOTED:]
+                self._own[key] = Choice(own.spellings, 0, _ended_hides(own) | dict.fromkeys(noted, 0))
+            elif key in foreign:
+                self.hide([term], anew=False)
 
     def hide(self, terms: Iterable[str], *, anew: bool = True) -> None:
         """Every spelling is kept. Without `anew`, a Hide that stands keeps its version."""
@@ -49,7 +76,7 @@ class Choices:
             own = self._own.get(key, _UNCHOSEN)
             earlier = own.spellings if own.hidden_at else ()
             if (spellings := tuple(dict.fromkeys((*earlier, *choice.spellings)))) != earlier or anew:
-                self._own[key] = Choice(spellings, NEW, own.ended)
+                self._own[key] = Choice(spellings, NEW, _ended_hides(own))
 
     def hidden(self) -> tuple[str, ...]:
         """The spellings of every Hide that stands."""
@@ -75,6 +102,10 @@ class Choices:
         """All of its own scope's, unless they are as they were."""
         return None if self._own == self._before else list(self._own.values())
 
+    def _is_released_for(self, key: str, line: str, scopes: Collection[str]) -> bool:
+        held = {**self._further.get(key, {}), self._scope: self._own.get(key)}
+        return any(x and not x.hidden_at and (at in scopes or line in x.ended) for at, x in held.items())
+
     def _standing(self, key: str) -> list[str]:
         own = self._own.get(key, _UNCHOSEN)
         spellings, ended = list(own.spellings if own.hidden_at else ()), set(own.ended.items())
@@ -89,6 +120,10 @@ def require_few(terms: int) -> None:
     if terms > MOST_INHERITED:
         limit = f"{MOST_INHERITED:,} masked terms"
         raise RequestError(f"the sessions that this one takes its words from can have {limit}", "mask")
+
+
+def _ended_hides(choice: Choice) -> dict[str, int]:
+    return {scope: hidden_at for scope, hidden_at in choice.ended.items() if hidden_at}
 
 
 def _by_key(choices: Iterable[Choice]) -> dict[str, Choice]:

@@ -1,20 +1,21 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from enbanc.domain.layouts import parts, precedent_at
-from enbanc.domain.masks import LONGEST_TERM, MAX_MASKS, RULE, AskedTerms, Masking, Terms
+from enbanc.domain.masks import LONGEST_TERM, RULE, AskedTerms, Masking, Terms
 from enbanc.domain.published import shared_lines
 from enbanc.domain.request import Overlong, RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
-from enbanc.gateway.masking.choices import Choices
+from enbanc.gateway.masking.choices import Choices, require_few
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.previews import Progress
 from enbanc.gateway.masking.sources import Sources, no_such_parent
@@ -28,19 +29,20 @@ Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 
 _FORGOTTEN = ("Amount", OWN)
 """The kinds that a matter need not remember: an amount shows itself, and her own terms are choices."""
-_MOST_SCOPES = 1000
+MOST_NAMES = 10_000
+"""That a matter remembers. Their short forms do not count."""
 _OPENING = 2000
 """The characters by which the cache knows a prompt. A shorter one is not worth keeping."""
 
 
 @dataclass(eq=False)
 class Context:
-    """What the sessions of one request are masked with, apart from their texts."""
+    """What the sessions of one request are masked with or pass on, apart from their texts."""
 
     user: str
     own: str
     """Its matter's scope, or its family's. A family is stored once it has a choice."""
-    asked: AskedTerms
+    mask: bool | AskedTerms | None
     sources: Sources
     further: list[str] = field(default_factory=list)
     """The scopes of its sources, nearest first."""
@@ -49,15 +51,59 @@ class Context:
     saved: bool = False
     """Whether one of its sessions has been written. The others make no newer Hides."""
     progress: Progress = field(default_factory=Progress)
+    detected: dict[str, str] = field(default_factory=dict)
+    """The kind of each term in any of its prompts."""
+
+    @property
+    def asked(self) -> AskedTerms:
+        return self.mask if isinstance(self.mask, AskedTerms) else AskedTerms()
+
+    @property
+    def masked(self) -> bool:
+        """A request that does not say is masked if its matter or a source has anything to hide."""
+        if self.mask is not None:
+            return bool(self.mask)
+        scopes = self.read.scopes.values()
+        hiding = (each.detected or any(choice.hidden_at for choice in each.choices) for each in scopes)
+        return self.sources.masked or bool(self.sources.found) or any(hiding)
 
     def scope(self, name: str) -> Scope:
         return self.read.scopes.get(name, Scope())
+
+    def names_in(self, scopes: Iterable[str]) -> dict[str, str]:
+        return {term: kind for name in scopes for term, kind in self.scope(name).detected.items()}
+
+    def revisions(self, *, choosing: bool = False) -> dict[str, int | None]:
+        """Of the scopes that its sessions refer to."""
+        is_stored = is_matter(self.own) or self.own in self.sources.scopes or self.scope(self.own).revision
+        names = [self.own] * bool(is_stored or choosing) + self.further
+        return {name: None if self.mask is False else self.scope(name).revision for name in names}
+
+    def chosen(self, forms: ShortForms) -> Choices:
+        """The choices of its scopes, with all that it changes."""
+
+        def masked(scopes: Iterable[str], hidden: Mapping[str, str]) -> dict[str, str]:
+            return forms.added_to((), {**self.names_in(scopes), **hidden}.items())
+
+        choices = self.released()
+        choices.hide(map(str.strip, self.asked.hide), anew=not self.saved)
+        for line, scopes, hidden in [*self.sources.lines(), ("", [self.own], {})]:
+            choices.heed(line, scopes, partial(masked, scopes, hidden), self.sources.chosen)
+        return choices
+
+    def hiding(self) -> Change:
+        """What its Hides change if it has no text."""
+        choices = self.released()
+        choices.hide(map(str.strip, self.asked.hide))
+        choices.terms(())  # It refuses too many.
+        changed = choices.changed()
+        return Change(self.revisions(choosing=bool(changed)), changed)
 
     def released(self) -> Choices:
         """The choices of its scopes, once its releases are made."""
         read, asked = self.read, self.asked
         further = {name: self.scope(name).choices for name in self.further}
-        choices = Choices(self.scope(self.own).choices, further)
+        choices = Choices(self.scope(self.own).choices, further, self.own)
         seen = {term.strip(): read.counted_in(asked.seen_for(term)) for term in asked.release}
         choices.release(seen, seen.__getitem__)
         return choices
@@ -77,20 +123,17 @@ class Masker:
         self._store = store
         self.detector = Detector()
 
-    async def begin(self, user: str, label: str, asked: AskedTerms, sources: Sources) -> Context:
+    async def begin(self, user: str, label: str, mask: bool | AskedTerms | None, sources: Sources) -> Context:
         """A draft with no matter joins the family of its parent, if that has one.
 
         With a new release it founds a family within that one, or the release would reach its siblings.
         """
-        theirs = await self._scopes_of(sources)
+        theirs = sources.scopes
         family = next((first for first in theirs[:1] if not is_matter(first)), None)
         own = matter_key(label) if label else family or new_family()
-        context = Context(user, own, asked, sources, [each for each in theirs if each != own])
-        if len(context.further) >= _MOST_SCOPES:
-            message = f"a session can descend from {_MOST_SCOPES:,} matters and families; send its text anew"
-            raise RequestError(message, "mask")
+        context = Context(user, own, mask, sources, [each for each in theirs if each != own])
         await self.refresh(context)
-        read = context.read
+        read, asked = context.read, context.asked
         if any(read.counted_in(asked.seen_for(term)) > read.counted for term in asked.release):
             raise RequestError("mask.seen must be a version that POST /v1/masks gave you", "mask")
         if own == family and asked.release and (await asyncio.to_thread(context.released)).changed():
@@ -98,20 +141,16 @@ class Masker:
         return context
 
     async def refresh(self, context: Context) -> None:
-        matters = {context.own, *map(matter_key, context.sources.matters)}
-        read = await self._store.scopes.read(context.user, [context.own, *context.further], matters)
-        # If a source is still there after the read, its scopes must have been too.
-        if not read.scopes.keys() >= {context.own, *context.further} and not (
-            read.scopes.keys() >= set(await self._scopes_of(context.sources))
-        ):
+        if context.mask is False:
+            return
+        scopes, sources = {context.own, *context.further}, context.sources
+        read = await self._store.scopes.read(context.user, scopes, scopes)
+        if not read.scopes.keys() >= set(sources.scopes):
+            # If a source is still there after the read, its scopes must have been too.
+            if len(await self._store.scopes.of(sources.sessions)) < len(sources.sessions):
+                raise no_such_parent()
             raise Damaged(f"choices of user {context.user} are missing")
         context.read = read
-
-    async def _scopes_of(self, sources: Sources) -> list[str]:
-        found = await self._store.scopes.of(sources.sessions)
-        if len(found) < len(sources.sessions):
-            raise no_such_parent()
-        return list(dict.fromkeys(scope for session in sources.sessions for scope in found[session]))
 
     async def detect(
         self, new: NewSession, request: SessionRequest, progress: Progress
@@ -140,31 +179,30 @@ class Masker:
     ) -> Masked:
         """`new`, which `tokenize` made from `request`, with tokens that spell placeholders."""
         ordinary, effort = await self.detector.ordinary(), Effort()
-        sources, asked, saved = context.sources, context.asked, context.saved
-        own, further = context.scope(context.own), {name: context.scope(name) for name in context.further}
-        known = {term: kind for other in further.values() for term, kind in other.detected.items()}
+        sources, own = context.sources, context.scope(context.own)
+        beside = {term: kind for term, kind in context.detected.items() if term not in detected[0]}
+        require_few(len(beside))
+        known = beside | context.names_in([*context.further, context.own])
         texts, cache = _texts(new), self.detector.cache
         opening = "".join(text[:_OPENING] for text in texts)[:_OPENING]
         searched, offsets = cache.get(new.user, hash(opening)) or (None, None)
         forms = ShortForms(ordinary, offsets)
 
         def work() -> tuple[Hidden, Terms, Change]:
-            choices = context.released()
-            choices.hide(map(str.strip, asked.hide), anew=not saved)
+            choices = context.chosen(forms)
             terms = Terms(choices.hidden(), choices.terms(sources.chosen).release)
-            kinds = forms.added_to(detected[0].items(), (known | dict(own.detected)).items())
+            kinds = forms.added_to(detected[0].items(), known.items())
             source = Source(sources.masks, forms.added_to((), sources.found.items()), sources.sent)
             hidden = hide(texts, kinds, terms, source, ordinary, detected[1], effort, searched)
             # Of further scopes, it takes the choices that its sources had, and the Hides that its text has.
             terms, found = choices.terms(sources.chosen | set(map(term_key, hidden.matched))), {}
             if is_matter(context.own):
                 choices.hide(terms.hide, anew=False)
-                names = _to_remember({**source.found, **kinds}, hidden.occurring, detected[0], forms)
-                found = {term: kind for term, kind in names.items() if term not in own.detected}
-            revisions, changed = {name: each.revision for name, each in further.items()}, choices.changed()
-            if is_matter(context.own) or own.revision or changed:
-                revisions = {context.own: own.revision} | revisions
-            return hidden, terms, Change(revisions, changed, found)
+                # Those that it has are written too, since its last draft may be deleted meanwhile.
+                found = _to_remember({**source.found, **kinds}, hidden.occurring, detected[0], forms)
+                _require_room(own.detected, found, forms)
+            changed = choices.changed()
+            return hidden, terms, Change(context.revisions(choosing=bool(changed)), changed, found)
 
         try:
             hidden, terms, change = await asyncio.to_thread(work)
@@ -185,9 +223,22 @@ class Masker:
         masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
         # What this text does not repeat, a continuation of it may.
         shown = {mask.text for mask in hidden.masks}
-        absent = tuple(each for each in (known | sources.found).items() if each[0] not in shown)[-MAX_MASKS:]
+        absent = tuple(each for each in sources.found.items() if each[0] not in shown)
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
         return Masked(new, change)
+
+
+def unmasked(new: NewSession, context: Context) -> Masked:
+    """It hides nothing, but passes on to its continuations all that its sources hide."""
+    hidden = {term: kind for _, _, its in context.sources.lines() for term, kind in its.items()}
+    return Masked(replace(new, absent_names=tuple(hidden.items())), Change(context.revisions()))
+
+
+def _require_room(held: Mapping[str, str], more: Mapping[str, str], forms: ShortForms) -> None:
+    if len(kinds := {**more, **held}) > max(len(held), MOST_NAMES):
+        short = {form for term, kind in kinds.items() for form in forms.of(term, kind) if form != term}
+        if len(kinds.keys() - short) > MOST_NAMES:
+            raise RequestError(f"a matter can remember {MOST_NAMES:,} names; use another matter", "mask")
 
 
 def _to_remember(

@@ -2,12 +2,12 @@
 
 from typing import NamedTuple
 
-from enbanc.domain.request import MAX_MESSAGES, RequestError
+from enbanc.domain.request import RequestError
 from enbanc.domain.session import Detail
 from enbanc.gateway.context import MAX_BODY, Gateway
 from enbanc.gateway.http.replies import no_such_session
-from enbanc.gateway.openai.messages import so_far
-from enbanc.gateway.openai.responses import session_of_item
+from enbanc.gateway.masking.sources import no_such_answer
+from enbanc.gateway.openai.messages import session_of, sessions_named, so_far
 from enbanc.gateway.openai.shapes import Item, Message, ResponseRequest
 from enbanc.store import User
 
@@ -27,19 +27,19 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
         messages = so_far(previous.session, await sessions.text(previous))
         parent = previous.session.id if previous.session.masking else None
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
-    if sum(item.type == "item_reference" or bool(session_of_item(item.id)) for item in items) > MAX_MESSAGES:
-        raise RequestError(f"input can refer to at most {MAX_MESSAGES:,} items", "input")
+    named = tuple(filter(None, (request.previous_response_id, *sessions_named(items, "input"))))
     # A masked text can have many more characters than tokens.
     tokens, characters, masked = gateway.intake.limits.prompt_tokens, MAX_BODY, None
     said: dict[str, tuple[str, int]] = {}
-    quoted: list[str] = []
     for item in items:
-        name = session_of_item(item.id)
+        name = session_of(item)
         if item.type != "item_reference":
             messages.append(item)
-            if name and await sessions.is_masked(user, name):  # A response's `output` that was passed back.
-                masked = name
-                quoted.append(name)
+            if name:  # A response's `output` that was passed back.
+                quoted = await gateway.store.sessions.get(name, Detail.STATE)
+                if quoted is None or quoted.user != user.id:
+                    raise no_such_answer(name)
+                masked = name if quoted.masking else masked
             continue
         if name is None:
             raise no_such_session()
@@ -53,5 +53,4 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
             message = "the items that input refers to are over the limit"
             raise RequestError(message, "input", "context_length_exceeded")
         messages.append(Message("assistant", text))
-    named = tuple(filter(None, (request.previous_response_id, *said, *quoted)))
     return Conversation(messages, parent or masked or request.previous_response_id, named)

@@ -1,8 +1,11 @@
 """A conversation as a session's `messages` or, where the roster has no chat template, as its `prompt`."""
 
+import re
 import unicodedata
+from collections.abc import Iterable
 
 from enbanc.domain.prompts import tidy
+from enbanc.domain.request import MAX_MESSAGES, RequestError
 from enbanc.domain.session import Session
 from enbanc.gateway.openai.shapes import Message
 
@@ -11,6 +14,19 @@ _SEAM = 64
 """The characters after a text that may change its end when both are tidied."""
 _BINDS_TO_NEXT = "([{“‘-–—/$€£"
 _BINDS_TO_PREVIOUS = ".,;:!?)]}”’'-–—/%…"
+_ANSWER = re.compile("(?:msg_)?((?:resp_)?[0-9a-f]{24}(?:[0-9a-f]{16})?)")
+"""The longer ids are those of batches' sessions."""
+
+
+def session_of(message: Message) -> str | None:
+    """The session that its `id` names, as that of an answer or of its output. None if it is no id of ours."""
+    return found[1] if (found := _ANSWER.fullmatch(message.id)) else None
+
+
+def sessions_named(messages: Iterable[Message], field: str) -> tuple[str, ...]:
+    if len(named := tuple(filter(None, map(session_of, messages)))) > MAX_MESSAGES:
+        raise RequestError(f"{field} can refer to at most {MAX_MESSAGES:,} items", field)
+    return named
 
 
 def as_turns(messages: list[Message]) -> list[dict[str, str]]:

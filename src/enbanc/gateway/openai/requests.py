@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from enbanc.domain.request import (
     MAX_SEED,
     CompletionSessionRequest,
+    ConversationRequest,
     RequestError,
     ResponseSessionRequest,
     Sampling,
@@ -16,7 +17,7 @@ from enbanc.domain.request import (
     convert,
 )
 from enbanc.gateway.http.replies import ApiError
-from enbanc.gateway.openai.messages import as_prompt, as_turns, kept_apart, stored_length
+from enbanc.gateway.openai.messages import as_prompt, as_turns, kept_apart, sessions_named, stored_length
 from enbanc.gateway.openai.neutral import without_neutral
 from enbanc.gateway.openai.shapes import (
     MAX_CHOICES,
@@ -51,7 +52,9 @@ def chat(fields: Fields) -> ChatRequest:
 def chat_sessions(request: ChatRequest, templated: bool) -> list[SessionRequest]:
     """`templated` says whether the roster has a chat template."""
     cap = _cap(request, request.max_completion_tokens)
-    return _choices(request, [_conversation(request.messages, templated)], cap)
+    sessions = _choices(request, [_conversation(request.messages, templated)], cap)
+    referred = sessions_named(request.messages, "messages")
+    return [ConversationRequest(**asdict(each), referred=referred) for each in sessions]
 
 
 def response(fields: Fields) -> ResponseRequest:

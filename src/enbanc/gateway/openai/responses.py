@@ -4,7 +4,6 @@ Each token has one event, so an event's number and content follow from the store
 That is what lets any gateway resume a stream after any number.
 """
 
-import re
 from collections.abc import AsyncIterator
 from typing import Literal
 
@@ -206,12 +205,6 @@ class ResponseStream:
             return b""
         fields |= {"type": f"response.{kind}", "sequence_number": self._number}
         return b"event: response.%b\ndata: %b\n\n" % (kind.encode(), _encode(fields))
-
-
-def session_of_item(item_id: str) -> str | None:
-    """None if it cannot be the id of a response's output."""
-    found = re.fullmatch("msg_((?:resp_)?[0-9a-f]{1,64})", item_id)
-    return found[1] if found else None
 
 
 def _item_id(session: Session) -> str:

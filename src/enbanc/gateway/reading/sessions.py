@@ -9,7 +9,7 @@ from contextlib import aclosing, asynccontextmanager, contextmanager
 from enbanc.config import GatewayConfig
 from enbanc.domain.events import Queued, Reading
 from enbanc.domain.request import RequestError
-from enbanc.domain.session import PREFILL, Detail, Session, Transcript
+from enbanc.domain.session import Detail, Session, Transcript
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.http.replies import ApiError, no_such_session
@@ -84,11 +84,6 @@ class SessionService:
         finally:
             self._streams[user.id] -= 1
 
-    async def is_masked(self, user: User, session_id: str) -> bool:
-        """False too if it is missing or is someone else's."""
-        session = await self._store.sessions.get(session_id, Detail.STATE)
-        return session is not None and session.user == user.id and session.masking is not None
-
     async def text(self, transcript: Transcript) -> str:
         """What a stream has said by the end of the transcript."""
         stream = await self._catalog.text_stream(transcript.session)
@@ -100,10 +95,10 @@ class SessionService:
             self.closed(session_id)
 
     async def delete(self, session_id: str) -> None:
-        """Erase a session, whoever owns it. Her earlier prefills may hold its prompt, so they go first."""
-        if not session_id.startswith(PREFILL):
-            for prefill in await self._store.sessions.prefills_before(session_id):
-                await self.delete(prefill)
+        """Erase a session, whoever owns it. What goes with it goes first, so that a retry finds the rest."""
+        for unlisted in await self._store.sessions.going_with(session_id):
+            await self._store.sessions.delete(unlisted)
+            self.closed(unlisted, deleted=True)
         if not await self._store.sessions.delete(session_id):
             raise no_such_session()
         self.closed(session_id, deleted=True)

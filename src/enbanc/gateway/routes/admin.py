@@ -22,7 +22,6 @@ from enbanc.store.tables.accounts import key_id, new_key
 routes = web.RouteTableDef()
 
 _CHANGE = web.RequestKey("change", str)
-"""Names a request's change, which stays the same when its handler runs again."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=200, pattern=ONE_LINE)]
 
@@ -142,8 +141,14 @@ async def show_retention(request: web.Request) -> web.Response:
 @routes.put("/v1/admin/retention")
 async def set_retention(request: web.Request) -> web.Response:
     store, period = (await require_admin(request)).store, await body(request, retention.Retention)
-    await retention.save(store, period, request.setdefault(_CHANGE, secrets.token_hex(8)))
+    await retention.save(store, period, change_id(request))
     return reply(period)
+
+
+def change_id(request: web.Request) -> str:
+    """Names a request's change, and stays the same when its handler runs again."""
+    name: str = request.setdefault(_CHANGE, secrets.token_hex(8))
+    return name
 
 
 async def _enrol(request: web.Request, users: Sequence[NewUser]) -> list[Issued]:

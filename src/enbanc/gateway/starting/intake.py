@@ -17,8 +17,9 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
+from enbanc.domain.masks import Terms
 from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
-from enbanc.domain.session import PREFILL, NewSession, Session
+from enbanc.domain.session import HOLDER, PREFILL, NewSession, Session
 from enbanc.domain.turn import today
 from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.cluster.catalog import Catalog, Entry
@@ -28,6 +29,7 @@ from enbanc.gateway.http.replies import ApiError, StoreAway, invalid_key
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context
+from enbanc.gateway.masking.withdrawing import Withdrawals
 from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
@@ -39,7 +41,7 @@ from enbanc.store.tables.batches import BatchLine
 from enbanc.store.tables.queue import Open
 from enbanc.store.tables.recipes import is_long
 from enbanc.store.tables.scopes import Change
-from enbanc.store.tables.sessions import Conditions, Outdated, new_id, scopes_of
+from enbanc.store.tables.sessions import Conditions, Outdated, holder, new_id, scopes_of
 from enbanc.store.tables.timings import Preparation
 
 _LAST_WRITES_S = 2.0
@@ -73,6 +75,10 @@ class Asker:
         return Preparation(round(1000 * accepting_s), round(1000 * self.masking_s))
 
 
+class _NowMasked(Exception):
+    """The request was drawn up unmasked, and a Hide or a rule has come since."""
+
+
 @dataclass
 class _Write:
     id: str
@@ -102,6 +108,7 @@ class Intake:
         self._sessions = sessions
         self._metrics = metrics
         self._drafts = Drafts(store, catalog, self.limits)
+        self.withdrawals = Withdrawals(store, self._drafts.masker.detector, sessions.closed)
         self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._door = asyncio.Semaphore(_AT_THE_DOOR)
         self._errands: set[asyncio.Task[Any]] = set()
@@ -112,11 +119,25 @@ class Intake:
         session, created = (earlier, False) if earlier else (await self._start(asker, lambda _: [request]))[0]
         if not created:
             idempotency.require_same(request, session)
+            await self._withdraw_for(session, request)  # The first attempt may have ended before this.
         return session, created
 
     async def start_all(self, asker: Asker, ask: Ask) -> list[Session]:
         """Starts them all on one roster, or leaves none behind."""
         return [session for session, _ in await self._start(asker, ask)]
+
+    async def keep_hides(self, asker: Asker, request: SessionRequest) -> None:
+        """Saves only the Hides of a batch's line that has failed. The later lines rely on them."""
+        user, line, context = asker.user, asker.line, await self._drafts.context(asker.user, request)
+        assert line and context
+        new = holder(user.id, (await self._catalog.current()).id, request.matter.strip())
+        create = partial(self._store.sessions.create, new, session_id=HOLDER + line.session(0))
+        while True:
+            change = await asyncio.to_thread(context.hiding)
+            with contextlib.suppress(Outdated):
+                session, _ = await create(conditions=Conditions(change=change, guard=line.guard))
+                return await self._withdraw_for(session, request)
+            await self._drafts.masker.refresh(context)
 
     async def preview(
         self, user: User, request: SessionRequest, progress: previews.Progress
@@ -167,6 +188,8 @@ class Intake:
                 return await self._start_on(entry, asker, ask(entry.roster.vocabulary.chat))
             except RosterRetired:
                 entry = await self._catalog.current()
+            except _NowMasked:
+                continue
             except (RequestError, ApiError) as error:
                 if isinstance(error, StoreAway) or getattr(error, "status", 400) in (401, 429):
                     raise
@@ -188,7 +211,9 @@ class Intake:
             for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
                 draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
                 drafts += [draft.seeded(seed_of(each)) for each in choices]
-            asker.masking_s += (time.monotonic() - drawn_at) * bool(context)
+            for draft in drafts:  # Any of them may be refused.
+                await draft.finish()
+            asker.masking_s += (time.monotonic() - drawn_at) * bool(context and context.masked)
             visit().step_aside()
             for draft in drafts:
                 started.append(await self._save(asker, draft, context, digest, writes))
@@ -196,6 +221,7 @@ class Intake:
                     context.saved = True
                 self._metrics.start_seconds.observe(time.monotonic() - began)
                 began = time.monotonic()
+            await self._withdraw_for(started[0][0], asked[0])
         except BaseException as error:
             if writes and not (
                 asker.idempotency_key or asker.line
@@ -232,7 +258,9 @@ class Intake:
                 self._coordinators.latencies.follow(session_id, asker.arrived_at, admitted.ticket)
             while True:
                 new, change = await draft.finish()
-                conditions = Conditions(True, asker.key_id, asker.deletions, change, guard)
+                conditions = Conditions(
+                    True, asker.key_id, asker.deletions, change, guard, asker.user.masked_firms
+                )
                 writes[session_id] = write = _Write(
                     session_id, replace(new, request_digest=digest), conditions
                 )
@@ -243,6 +271,20 @@ class Intake:
                 except Outdated:
                     if context:
                         await self._drafts.masker.refresh(context)
+                    if not new.masking:
+                        await self._require_still_unmasked(asker, context)
+
+    async def _require_still_unmasked(self, asker: Asker, context: Context | None) -> None:
+        if (user := (await self._store.accounts.holders([asker.key_id])).get(asker.key_id)) is None:
+            raise invalid_key()
+        asker.user = user
+        if user.always_masked or (context and context.masked):
+            raise _NowMasked
+
+    async def _withdraw_for(self, session: Session, request: SessionRequest) -> None:
+        if isinstance(request.mask, Terms) and request.mask.hide:
+            withdraw = partial(self.withdrawals.after_hide, session, request.mask.hide)
+            await outwait(withdraw, self._config.store_wait_s)
 
     @contextlib.asynccontextmanager
     async def _turn(self, new: NewSession, change: Change | None) -> AsyncIterator[None]:

@@ -7,9 +7,9 @@ from typing import NamedTuple, NoReturn, TypeVar
 
 from msgspec.structs import replace
 
-from enbanc.domain.masks import AskedTerms
 from enbanc.domain.request import (
     CompletionSessionRequest,
+    ConversationRequest,
     Limits,
     Overlong,
     RequestError,
@@ -23,8 +23,8 @@ from enbanc.domain.session import Detail, NewSession
 from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
-from enbanc.gateway.masking.masker import Context, Masker
-from enbanc.gateway.masking.sources import Sources, no_such_parent
+from enbanc.gateway.masking.masker import Context, Masker, unmasked
+from enbanc.gateway.masking.sources import Sources, no_such_answer, no_such_parent
 from enbanc.gateway.starting import overlong
 from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
@@ -79,20 +79,19 @@ class Drafts:
         self.masker.detector.close()
 
     async def context(self, user: User, request: SessionRequest) -> Context | None:
-        """None if the request is not masked."""
-        if user.always_masked and not request.mask:
-            request = replace(request, mask=True)
-        sources = await self._sources(user, request)
-        if not (request.mask or (sources.masked and request.mask is None)):
-            return None
-        sources.require_few()
-        asked = request.mask if isinstance(request.mask, AskedTerms) else AskedTerms()
-        return await self.masker.begin(user.id, request.matter.strip(), asked, sources)
+        """None if the request has nothing to hide or to pass on."""
+        mask = request.mask or user.always_masked or request.mask
+        sources, label = await self._sources(user, request), request.matter.strip()
+        return (
+            await self.masker.begin(user.id, label, mask, sources)
+            if mask or label or sources.sessions
+            else None
+        )
 
     async def draw_up(
         self, user: User, request: SessionRequest, entry: Entry, context: Context | None
     ) -> Draft:
-        """Does the slow work, and refuses a bad request. Its date must be settled."""
+        """Its date must be settled. Draw up all of a request's prompts before any is finished."""
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
 
@@ -109,32 +108,36 @@ class Drafts:
                 count = partial(overlong.exactly, error, entry.tokenizer)
                 raise await self._tokenizing.run(user.id, len(error.prompt), count) from None
 
-        new = await advising(tokenize(request, context is not None))
-        detected = context and await self.masker.detect(new, request, context.progress)
+        masking = context if context and context.masked else None
+        new = await advising(tokenize(request, masking is not None))
+        detected = masking and await self.masker.detect(new, request, masking.progress)
+        if masking and detected:
+            masking.detected = detected[0] | masking.detected
         last: Finished = new, None
 
         async def finish() -> Finished:
             nonlocal last
-            if context and detected and not (last[1] and context.agrees_with(last[1])):
+            if context and not detected:
+                last = unmasked(new, context)
+            elif context and detected and not (last[1] and context.agrees_with(last[1])):
                 last = await advising(self.masker.mask(new, request, context, detected, tokenize))
             previews.require(request.preview, last[0])
             return last
 
-        await finish()
         return Draft(request, finish)
 
     async def _sources(self, user: User, request: SessionRequest) -> Sources:
         sources = Sources()
-        referred = request.referred if isinstance(request, ResponseSessionRequest) else ()
-        for name in dict.fromkeys(filter(None, (request.parent, request.mask_like, *referred))):
+        referred = request.referred if isinstance(request, ConversationRequest) else ()
+        names = dict.fromkeys(filter(None, (request.parent, request.mask_like, *referred)))
+        scopes = await self._store.scopes.of(names)
+        for name in names:
             draft = await self._store.sessions.read(name, 0, Detail.MASKING)
-            if draft is None or draft.session.user != user.id:
+            if draft is None or name not in scopes or draft.session.user != user.id:
+                if name in referred:
+                    raise no_such_answer(name)
                 raise no_such_parent("mask_like" if name == request.mask_like else "parent")
-            sources.add(draft, (await self._catalog.get(draft.session.roster)).tokenizer)
-            if sources.masked and request.mask is not False:
-                sources.require_few()
-            elif request.mask is False:
-                sources = Sources()
+            sources.add(draft, scopes[name], (await self._catalog.get(draft.session.roster)).tokenizer)
         return sources
 
     def _resolve(

@@ -3,11 +3,13 @@
 import hashlib
 import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
+from enbanc.domain.people import fold
 from enbanc.store.database import Batch, Database, Row, Statement, rechecked
 from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys
 from enbanc.store.integrity.inventory import (
@@ -23,6 +25,7 @@ from enbanc.store.integrity.inventory import (
     unseen,
 )
 from enbanc.store.lookups import Lookups
+from enbanc.store.tables.registry import CHANGE
 
 Origin = Literal["operator", "user", "sign_in"]
 """Who made a key: the operator, its user, or the gateway when she signed in through her firm."""
@@ -39,11 +42,15 @@ _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
 _NOT_LISTED_AS_REVOKED = f"""(SELECT i.revoked_at FROM inventory AS i
     WHERE {same("i.id", "keys.id")} AND (i.kind = 'keys') IS TRUE ORDER BY 1 NULLS LAST LIMIT 1) IS NULL"""
 """A revocation may have missed the row: see `missed_writes.py`."""
-_HER_RULES = f"('{ALWAYS_MASKED}user/' || users.id, '{ALWAYS_MASKED}firm/' || users.firm)"
-_IS_MASKED = f"""EXISTS (SELECT 1 FROM documents AS d WHERE d.name IN {_HER_RULES} AND length(d.content) > 0
-    UNION ALL SELECT 1 FROM inventory AS i
-    WHERE i.id IN {_HER_RULES} AND i.kind = 'documents' AND length(i.content) > 0)"""
+_USER_RULE, _FIRM_RULE = f"{ALWAYS_MASKED}user/", f"{ALWAYS_MASKED}firm/"
+_RULES = """SELECT d.name AS rule FROM documents AS d WHERE d.name {0} AND length(d.content) > 0
+    UNION SELECT i.id FROM inventory AS i
+    WHERE i.id {0} AND (i.kind = 'documents') IS TRUE AND length(i.content) > 0"""
 """The inventory repeats each document, so a rule outlasts the loss of either row."""
+_FIRM_RULES = f"""SELECT substr(rule, {len(_FIRM_RULE) + 1}) AS ruled
+    FROM ({_RULES.format(f"BETWEEN '{ALWAYS_MASKED}f' AND '{ALWAYS_MASKED}g'")}) AS rules
+    WHERE rule LIKE '{_FIRM_RULE}%'"""
+"""All of them, since SQL cannot tell which spellings name one firm. The range suits any collation."""
 
 
 class User(msgspec.Struct, frozen=True):
@@ -57,6 +64,8 @@ class User(msgspec.Struct, frozen=True):
     """The OpenID provider through which she signs in, if any."""
     always_masked: bool = False
     """It is read only with her key."""
+    masked_firms: tuple[str, ...] = ()
+    """Every firm that had such a rule when it was read."""
 
 
 class Key(msgspec.Struct, frozen=True):
@@ -216,8 +225,9 @@ class Accounts:
         asked, valid = "IN (SELECT id FROM {batch})", f"{same('id', 'batch.id')} AND {_VALID}"
         rows = await read_whole(
             self._database,
-            f"""SELECT keys.id, {_USER}, {_IS_MASKED} FROM {_KEYS}
-                WHERE keys.id {asked} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}""",
+            f"""SELECT keys.id, {_USER}, EXISTS ({_RULES.format(f"= '{_USER_RULE}' || users.id")})
+                FROM {_KEYS} WHERE keys.id {asked} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}
+                UNION ALL SELECT '', '', '', ruled, FALSE, '', NULL, TRUE FROM ({_FIRM_RULES}) AS firms""",
             [
                 in_batch(lost_row("keys", "batch.id", where=_VALID)),
                 in_batch(lost_row("users", f"(SELECT user_id FROM keys WHERE {valid})")),
@@ -225,7 +235,16 @@ class Accounts:
             time.time(),
             batch=Batch("id TEXT", [(key,) for key in keys]),
         )
-        return {row[0]: _user(row[1:]) for row in rows}
+        users = {row[0]: _user(row[1:]) for row in rows if row[0]}
+        if not (firms := tuple(row[3] for row in rows if not row[0])):
+            return users
+        ruled = set(map(fold, firms))
+        return {
+            key: replace(
+                user, always_masked=user.always_masked or fold(user.firm) in ruled, masked_firms=firms
+            )
+            for key, user in users.items()
+        }
 
     async def users(self) -> list[User]:
         rows = await read_whole(self._database, f"SELECT {_USER} FROM users", [lost("users")], order="3, 2")
@@ -239,6 +258,35 @@ class Accounts:
         sql = f"SELECT name FROM documents WHERE name LIKE '{ALWAYS_MASKED}%' AND length(content) > 0"
         rows = await read_whole(self._database, sql, [lost("documents", f"i.id LIKE '{ALWAYS_MASKED}%'")])
         return sorted(name.removeprefix(ALWAYS_MASKED) for (name,) in rows)
+
+    async def set_always_masked(self, rule: str, always: bool, change: str) -> None:
+        """For `user/ID`, or `firm/NAME` in every spelling. The change with this id is made once.
+
+        It is written only if no setting has changed since it looked, so a late write spares a later rule.
+        """
+        marks = f"FROM documents WHERE name LIKE '{CHANGE}%'"
+        look = f"SELECT count(*), count(CASE WHEN name = $1 THEN 1 END) {marks}"
+        save = """INSERT INTO documents (name, content) SELECT name, content FROM {batch} WHERE TRUE
+                  ON CONFLICT (name) DO UPDATE SET content = excluded.content
+                  WHERE documents.name || '' = excluded.name"""
+        while True:
+            [(changes, done)] = await self._database.read(look, CHANGE + change)
+            if done:
+                return
+            alike = [each for each in await self.always_masked() if _rule_key(each) == _rule_key(rule)]
+            rows = [(CHANGE + change, b""), *((ALWAYS_MASKED + x, b"yes" * always) for x in alike or [rule])]
+            await self._database.transact(
+                Statement(f"SELECT 1 WHERE (SELECT count(*) {marks}) = $1", (changes,), guard=True),
+                Statement(save, batch=Batch("name TEXT, content {blob}", rows)),
+                lock="documents",
+            )
+
+    async def await_writes(self, users: Collection[str]) -> None:
+        """Waits for the writes that are saving these users' sessions, each of which holds its key's row."""
+        theirs = rechecked("user_id IN (SELECT id FROM {batch})")
+        sql = f"UPDATE keys SET label = label WHERE {theirs} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}"
+        batch = Batch("id TEXT", [(user,) for user in users])
+        await self._database.transact(Statement(sql, (time.time(),), batch), lock=_LOCK)
 
     async def keys(self, user: str | None = None) -> list[Key]:
         """Every key ever issued, or one user's, valid or not. Only expired sign-ins are ever dropped."""
@@ -304,6 +352,17 @@ def revocation(condition: str, *names: str) -> list[Statement]:
         )
         for table, rows in (("inventory AS i", of_kind("keys")), ("keys", "TRUE"))
     ]
+
+
+def no_new_rule(user: str, masked_firms: Collection[str]) -> Statement:
+    """A guard: she has no masking rule, and no firm has one but these."""
+    sql = f"""SELECT 1 WHERE NOT EXISTS ({_RULES.format("= $1")}) AND NOT EXISTS
+              (SELECT 1 FROM ({_FIRM_RULES}) AS firms WHERE replace($2, '\t' || ruled || '\t', '') = $2)"""
+    return Statement(sql, (_USER_RULE + user, "\t".join(["", *masked_firms, ""])), guard=True)
+
+
+def _rule_key(rule: str) -> list[str]:
+    return [fold(part) for part in rule.split("/", 1)]
 
 
 def _user_id(*traits: object) -> str:

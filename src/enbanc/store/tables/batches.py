@@ -48,6 +48,8 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """Of its line in the result file."""
     tokens: tuple[int, int, int] = (0, 0, 0)
     """Read, cached and written."""
+    unsaved_hides: str | None = None
+    """If it failed with Hides that could not be kept, the key of their matter, or "" if that is unknown."""
 
 
 class BatchProgress(msgspec.Struct):

@@ -5,6 +5,7 @@ A file's tombstone lists it in the table `erasures`, where it stays until nothin
 
 import contextlib
 
+from enbanc.domain.session import HOLDER
 from enbanc.store.database import Batch, Database, Statement, rechecked, same
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import unlisting
@@ -71,10 +72,11 @@ class Erasures:
         """Sessions are found by their ids, since a line that failed may not know of all its own."""
         if (record := await self._batches.get(batch)) is None:
             return
+        await Sessions(self._database).delete_prefills(record.user)  # They may have a line's prompt.
         async for results in self._batches.results(batch):
             if not (places := {each.place for each in results if bool(each.failure) == failed}):
                 continue
-            for prefix in ("", "resp_"):
+            for prefix in ("", "resp_", HOLDER):
                 after, end = (
                     prefix + batch_ids.session(batch, at, 999) for at in (min(places) - 1, max(places))
                 )

@@ -21,7 +21,8 @@ from enbanc.store.errors import Damaged
 
 NEW = -1
 """As `hidden_at`: the version that the write of this Hide will make."""
-_MOST_DETECTED = 2000
+_MOST_DETECTED = 100_000
+"""Names and short forms in one read."""
 _MOST_BYTES = 8 << 20
 _ERA_BITS, _COUNT_BITS = 20, 32
 """A version's two parts. Together they fit JavaScript's numbers."""
@@ -43,7 +44,10 @@ class Choice(msgspec.Struct, frozen=True, array_like=True):
     hidden_at: int = 0
     """The version that her latest Hide made, or 0 if the term is released."""
     ended: dict[str, int] = {}
-    """The Hides of other scopes that she has taken back here, each as its `hidden_at`."""
+    """The Hides of other scopes that she has taken back here, each as its `hidden_at`.
+
+    Each 0 is for a line of drafts from elsewhere, which masked the term until she released it here.
+    """
 
 
 class Scope(NamedTuple):
@@ -75,8 +79,8 @@ class Remembered(NamedTuple):
 class Change(NamedTuple):
     """What a new session refers to, and what it does to the first of those scopes."""
 
-    revisions: Mapping[str, int]
-    """Of its scopes, nearest first. It is written only if they are still these."""
+    revisions: Mapping[str, int | None]
+    """Of its scopes, nearest first. It is written only if they are still these. None stands for any."""
     choices: Sequence[Choice] | None = None
     """All that the first has afterwards. None leaves them as they are."""
     detected: Mapping[str, str] = {}
@@ -120,6 +124,7 @@ class Scopes:
 
     async def read(self, user: str, scopes: Iterable[str], detected_in: Collection[str] = ()) -> Remembered:
         """One moment of them. Raises `Damaged` if a row is missing or old."""
+        all_names = f"(SELECT sum(s.names) FROM {_JOINED} WHERE batch.detected)"
         rows = await self._database.read(
             f"""SELECT 0, batch.id, CASE WHEN s.checksum = {{checksum}}(s.choices) THEN s.revision END,
                        s.names, {_WITNESSED}, '', '',
@@ -130,21 +135,21 @@ class Scopes:
                                  (SELECT content FROM documents WHERE name = '{LINEAGE}')
                 UNION ALL SELECT 2, batch.id, 0, 0, 0, term, kind, NULL FROM {{batch}} CROSS JOIN terms
                 WHERE batch.detected AND {same("terms.user_id", "$1")}
-                AND {same("terms.matter", "batch.id")}""",
+                AND {same("terms.matter", "batch.id")} AND {all_names} <= {_MOST_DETECTED}""",
             user,
             batch=Batch("id TEXT, detected BOOLEAN", [(each, each in detected_in) for each in scopes]),
         )
         detected: dict[str, dict[str, str]] = {}
         for scope, term, kind in sorted((row[1], row[5], row[6]) for row in rows if row[0] == 2):
             detected.setdefault(scope, {})[term] = kind
-        found = {}
+        found, listed = {}, sum(row[3] or 0 for row in rows if row[0] == 0 and row[1] in detected_in)
         for _, scope, revision, names, witnessed, _, _, content in (row for row in rows if row[0] == 0):
             if revision is None or revision < (witnessed or 0):
                 raise Damaged(f"choices of user {user} are missing")
+            if content is None or listed > _MOST_DETECTED:
+                raise RequestError("the sessions that this one continues have too many terms", "mask")
             if scope in detected_in and len(detected.get(scope, ())) < names:
                 raise Damaged(f"names that a matter of user {user} remembers are missing")
-            if content is None:
-                raise RequestError("the sessions that this one continues have too many terms", "mask")
             found[scope] = Scope(revision, choices_in(content, revision), detected.get(scope, {}))
         [(counted, lineage)] = [(row[2], row[7]) for row in rows if row[0] == 1]
         return Remembered(1 + int(digest(lineage), 16) % (2**_ERA_BITS - 1) if lineage else 0, counted, found)
@@ -189,8 +194,8 @@ def referring(session: str, user: str, scopes: Sequence[str], change: Change | N
 def _changing(user: str, scope: str, change: Change) -> list[Statement]:
     unchanged = f"""SELECT 1 WHERE NOT EXISTS
                     (SELECT 1 FROM {_JOINED} WHERE s.scope IS NULL OR s.revision <> batch.revision)"""
-    revisions = Batch("id TEXT, revision BIGINT", list(change.revisions.items()))
-    statements = [Statement(unchanged, (user,), revisions, guard=True)]
+    known = [each for each in change.revisions.items() if each[1] is not None]
+    statements = [Statement(unchanged, (user,), Batch("id TEXT, revision BIGINT", known), True)] * bool(known)
     own = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
     if change.choices is not None:
         save = f"UPDATE scopes SET revision = {_COUNT} + 1, choices = $3 WHERE {own}"
@@ -200,13 +205,12 @@ def _changing(user: str, scope: str, change: Change) -> list[Statement]:
         statements += [Statement(save, (user, scope, content)), Statement(count, (user,))]
     if change.detected:
         held = f"(SELECT count(*) FROM terms WHERE {same('user_id', '$1')} AND {same('matter', '$2')})"
-        add = f"""INSERT INTO terms SELECT $1, $2, id, term, kind FROM {{batch}}
-                  WHERE place + {held} < {_MOST_DETECTED} ON CONFLICT DO NOTHING"""
+        add = "INSERT INTO terms SELECT $1, $2, id, term, kind FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"
         # PostgreSQL's text cannot hold NUL, and no match depends on one.
         kinds = {term.replace("\0", ""): kind for term, kind in change.detected.items()}
-        rows = [(digest(term), term, kind, place) for place, (term, kind) in enumerate(kinds.items())]
+        rows = [(digest(term), term, kind) for term, kind in kinds.items()]
         statements += [
-            Statement(add, (user, scope), Batch("id TEXT, term TEXT, kind TEXT, place INTEGER", rows)),
+            Statement(add, (user, scope), Batch("id TEXT, term TEXT, kind TEXT", rows)),
             Statement(f"UPDATE scopes SET names = {held} WHERE {own} AND names < {held}", (user, scope)),
         ]
     return statements

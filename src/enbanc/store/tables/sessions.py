@@ -11,13 +11,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from enbanc.domain.session import PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
+from enbanc.domain.session import HOLDER, PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
+from enbanc.domain.settings import Settings
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same, unseen
 from enbanc.store.lookups import Lookups
 from enbanc.store.tables import chunks, recipes, segments
 from enbanc.store.tables import scopes as terms
+from enbanc.store.tables.accounts import no_new_rule
 from enbanc.store.tables.queue import Ticket
 from enbanc.store.tables.rosters import CURRENT
 from enbanc.store.tables.timings import Preparation
@@ -58,6 +60,8 @@ class Conditions(NamedTuple):
     """The choices that it was masked by still stand. Its own scope is changed with it."""
     guard: Statement | None = None
     """It finds a row, or else the session counts as deleted."""
+    masked_firms: Sequence[str] | None = None
+    """If it is unmasked, its user has no masking rule, nor has any firm but these."""
 
 
 class Progress(NamedTuple):
@@ -111,9 +115,9 @@ class Sessions:
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
-                 tier, warm, unread, tag, prompt_tokens, packs, accepting_ms, masking_ms)
+                 tier, warm, unread, tag, prompt_tokens, packs, accepting_ms, masking_ms, finish_reason)
                 SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}),
-                       $13, $14, $15, $16, $17, $18, $19, $20
+                       $13, $14, $15, $16, $17, $18, $19, $20, $21
                 FROM rosters WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             (
@@ -128,10 +132,15 @@ class Sessions:
                 len(new.prompt),
                 record.packs,
                 *(preparation or (None, None)),
+                "stop" if session_id.startswith(HOLDER) else None,
             ),
             guard=True,
         )
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
+        if session_id.startswith(PREFILL) and not session_id.startswith(HOLDER):
+            changes += _holding(session_id, new, conditions.change)
+        if conditions.masked_firms is not None and not new.masking:
+            changes.append(no_new_rule(new.user, conditions.masked_firms))  # once it holds the key's row
         guards = [conditions.guard] if conditions.guard else []
         lock = lock_for(session_id, new.user, scopes, once, record.packs)
         if await self._database.transact(*guards, insert, *record.statements, *changes, lock=lock):
@@ -303,17 +312,28 @@ class Sessions:
 
     async def delete_prefills_older(self, minute: int, *, limit: int = 200) -> int:
         """`delete_older` for prefills alone."""
-        where = f"{is_prefill('id')} AND minute + 0 < $1 AND finish_reason IS NOT NULL LIMIT $2"
+        where = f"{_has_text('id')} AND minute + 0 < $1 AND finish_reason IS NOT NULL LIMIT $2"
         return await self._erase(where, minute, limit, expired=True)
 
-    async def prefills_before(self, session: str) -> list[str]:
-        """Those that the session's user made before it."""
+    async def delete_prefills(self, user: str) -> None:
+        await self._erase(f"{_has_text('id')} AND user_id || '' = $1", user)
+
+    async def going_with(self, session: str) -> list[str]:
+        """The unlisted sessions that its user deletes with it.
+
+        A prefill takes its own holder. A draft takes all her prefills, which may have its prompt, and its
+        matter's earlier holders. Their Hides then last as long as any other draft of that matter.
+        """
+        if session.startswith(PREFILL):
+            goes = f"p.id = '{HOLDER}' || substr(s.id, {len(PREFILL) + 1})"
+        else:
+            goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND p.number + 0 < s.number"
         rows = await self._database.read(
             f"""SELECT p.id FROM sessions AS s CROSS JOIN sessions AS p WHERE {same("s.id", "$1")}
-                AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND p.number + 0 < s.number""",
+                AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
             session,
         )
-        return [prefill for (prefill,) in rows]
+        return [unlisted for (unlisted,) in rows]
 
     async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
@@ -418,6 +438,29 @@ def is_prefill(column: str) -> str:
     """SQL. The range is for the index, in any collation. The row's own id decides."""
     starts = f"substr({column}, 1, {len(PREFILL)}) = '{PREFILL}'"
     return f"({column} BETWEEN '{PREFILL}' AND '{PREFILL}z' AND {starts})"
+
+
+def _has_text(column: str) -> str:
+    """SQL for a prefill that is no holder."""
+    return f"({is_prefill(column)} AND substr({column}, 1, {len(HOLDER)}) <> '{HOLDER}')"
+
+
+def holder(user: str, roster: str, matter: str) -> NewSession:
+    """What is saved under an id that starts with `HOLDER`."""
+    return NewSession(user=user, roster=roster, prompt=[0], settings=Settings(seed=0), matter=matter)
+
+
+def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:
+    """A prefill is erased unasked, so a holder keeps the Hides that it makes in a matter."""
+    if not (new.matter and change and any(each.hidden_at == terms.NEW for each in change.choices or ())):
+        return []
+    name, same_in_both = HOLDER + prefill.removeprefix(PREFILL), "created_at, minute, roster, user_id, matter"
+    sql = f"""INSERT INTO sessions (id, request, scopes, finish_reason, matter_key, {same_in_both})
+              SELECT $2, $3, matter_key, 'stop', matter_key, {same_in_both}
+              FROM sessions WHERE {same("id", "$1")}"""
+    content = msgspec.msgpack.encode(holder(new.user, new.roster, new.matter))
+    scopes = [terms.matter_key(new.matter)]
+    return [Statement(sql, (prefill, name, content)), *terms.referring(name, new.user, scopes, None)]
 
 
 def new_id() -> str:
