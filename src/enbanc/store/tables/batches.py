@@ -184,7 +184,8 @@ class Batches:
         """A line's first result stands."""
         rows = [(batch_ids.result(batch, each.place), _encode(each)) for each in results]
         await self._database.write(
-            "INSERT INTO batch_results SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING RETURNING 1",
+            """INSERT INTO batch_results (id, content) SELECT * FROM {batch} WHERE TRUE
+               ON CONFLICT DO NOTHING RETURNING 1""",
             batch=Batch("id TEXT, content {blob}", rows),
         )
 
