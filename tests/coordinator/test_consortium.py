@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.store import open_store
+from enbanc.store.sqlite.executor import Connection
 from enbanc.store.tables import segments
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.identity.credentials import Credentials, Role
@@ -27,7 +28,12 @@ async def test_audits_limits_a_new_model_and_revocation(tmp_path: Path) -> None:
         assert "reproduced all 60 tokens" in await consortium.run("audit", honest.id)
 
         forged = [*tampered.tokens[:17], tampered.tokens[17] ^ 1, *tampered.tokens[18:]]
-        with contextlib.closing(sqlite3.connect(tmp_path / "store.db", timeout=60)) as database, database:
+        with (
+            contextlib.closing(
+                sqlite3.connect(tmp_path / "store.db", timeout=60, factory=Connection)
+            ) as database,
+            database,
+        ):
             database.execute(
                 "UPDATE pages SET data = ? WHERE session = (SELECT number FROM sessions WHERE id = ?)",
                 (segments.pack(forged, bytes(2 * 60)), tampered.id),

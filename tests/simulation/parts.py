@@ -17,8 +17,8 @@ from enbanc.models.base import Model
 from enbanc.store import Append, Receipt, Store, Unavailable
 from enbanc.store.database import Batch, Definition, Row, Statement, Value
 from enbanc.store.schema import migrate
+from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.database import _statements, definition, transact
-from enbanc.store.sqlite.executor import perform
 from enbanc.store.tables.ledger import Lease
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
@@ -40,7 +40,7 @@ class Memory:
     """The store's own SQL, on a SQLite database in this process."""
 
     def __init__(self) -> None:
-        self.connection = sqlite3.connect(":memory:", isolation_level=None)
+        self.connection = sqlite3.connect(":memory:", isolation_level=None, factory=executor.Connection)
 
     async def define(self, statements: Sequence[Definition], *, patience_s: float | None = None) -> None:
         for statement in statements:
@@ -59,7 +59,7 @@ class Memory:
     async def transact(self, *statements: Statement, **_: object) -> list[Sequence[Row]] | None:
         async def ask(request: Sequence[Any]) -> list[list[Any]] | None:
             self.connection.execute("BEGIN")
-            results = perform(self.connection, request)
+            results = executor.perform(self.connection, request)
             self.connection.execute("ROLLBACK" if results is None else "COMMIT")
             return results
 

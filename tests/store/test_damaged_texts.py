@@ -14,6 +14,7 @@ from enbanc.domain.session import Session
 from enbanc.store import Store, StoreError, open_store
 from enbanc.store.backup import backups
 from enbanc.store.backup.scratch import sole_replacer
+from enbanc.store.sqlite.executor import Connection
 from tests.store.samples import FIRMS, accepts, append, claim, create, tokens
 
 TEXT = list(range(1000, 1400))
@@ -95,7 +96,7 @@ async def test_a_sound_store_replaces_a_backup_that_has_rotted(
 ) -> None:
     ended, _ = await written(store)
     await backups.back_up(address, file := tmp_path / "nightly")
-    with contextlib.closing(sqlite3.connect(file, isolation_level=None)) as backup:
+    with contextlib.closing(sqlite3.connect(file, isolation_level=None, factory=Connection)) as backup:
         backup.execute("UPDATE sessions SET request = x'00'")
     await backups.back_up(address, file)
     await backups.restore(file, str(tmp_path / "new.db"), removals=None)
@@ -142,7 +143,7 @@ async def test_the_first_backup_of_a_new_store_compares_rosters_and_tokenizers(
         await backups.move(address, new_address)
     else:
         await backups.restore(file, new_address, removals=address)
-    with contextlib.closing(sqlite3.connect(new_address, isolation_level=None)) as new:
+    with contextlib.closing(sqlite3.connect(new_address, isolation_level=None, factory=Connection)) as new:
         new.execute(damage)
     with pytest.raises(StoreError, match="may be damaged"):
         await backups.back_up(new_address, file)

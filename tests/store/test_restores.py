@@ -32,6 +32,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
+from enbanc.store.sqlite.executor import Connection
 from enbanc.store.tables.scopes import choices_in
 from enbanc.store.tables.standing import Cap, ServerId, Standings
 from enbanc.wire.identity.certificates import Root
@@ -603,13 +604,14 @@ async def test_a_backup_holds_a_session_that_committed_after_one_with_a_higher_n
 ) -> None:
     """PostgreSQL hands numbers out before the commit."""
     late, early = [await store.sessions.cancel((await create(store)).id) for _ in range(2)]
-    row = f"SELECT {', '.join(layout(MIGRATIONS)['sessions'].columns)} FROM sessions WHERE number = 1"
+    columns = ", ".join(layout(MIGRATIONS)["sessions"].columns)
+    row = f"SELECT {columns} FROM sessions WHERE number = 1"
     await store.database.define([f"CREATE TABLE uncommitted AS {row}"])
     await store.database.write("DELETE FROM sessions WHERE number = 1")
     drafted(
         monkeypatch,
         "INSERT INTO sessions (",
-        lambda: store.database.write("INSERT INTO sessions SELECT * FROM uncommitted"),
+        lambda: store.database.write(f"INSERT INTO sessions({columns}) SELECT * FROM uncommitted"),
     )
     await backups.back_up(address, Path("backup"))
     await backups.restore(Path("backup"), "new.db", removals=None)
@@ -1101,7 +1103,7 @@ async def test_no_write_of_a_restore_or_move_is_too_large_for_a_thin_link(
 
 async def test_a_restore_owns_up_to_the_terms_of_matters_that_it_loses(old: Store) -> None:
     await backups.back_up("old.db", Path("backup"))
-    with contextlib.closing(sqlite3.connect("backup", isolation_level=None)) as backup:
+    with contextlib.closing(sqlite3.connect("backup", isolation_level=None, factory=Connection)) as backup:
         backup.execute("UPDATE documents SET content = ? WHERE name = 'backup taken at'", [b"86400"])
         backup.executescript("DROP TABLE seal; PRAGMA user_version = 0")
     await hide(old, "Merger", "bluebell")

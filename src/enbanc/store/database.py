@@ -6,7 +6,7 @@ Where one statement changes several tables, a trigger in the schema does the res
 
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 Value = str | int | float | bytes | None
 Row = Sequence[Any]
@@ -54,7 +54,14 @@ class Conversion(NamedTuple):
     plan: Callable[["Reader"], Awaitable[Sequence[Statement]]]
 
 
-Definition = str | Trigger | DropTrigger
+class Only(NamedTuple):
+    """A step that the other kind of database skips."""
+
+    dialect: Literal["sqlite", "postgres"]
+    step: str | Trigger
+
+
+Definition = str | Trigger | DropTrigger | Only
 Step = Definition | Statement
 Migration = Sequence[Definition | Conversion]
 

@@ -7,12 +7,15 @@ restore keeps the newest copy of it. A record of removals holds only what `copyi
 """
 
 import contextlib
+import functools
 import sqlite3
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from enbanc.store.database import Conversion, Migration
+from enbanc.store.migrations.stored_checksums import CHECKED, checked
 from enbanc.store.sqlite.database import definition
+from enbanc.store.sqlite.executor import Connection
 
 SESSION_ID = "session_id"
 
@@ -24,6 +27,13 @@ class Table(NamedTuple):
     key: list[str]
     required: list[str]
     """The columns that an INSERT must name."""
+    checked: Sequence[str]
+    """Those that have checksums. The database makes these, so they are not among `columns`."""
+
+    def select(self, names: Iterable[str], alias: str = "") -> str:
+        """SQL for these columns, which raises `Damaged` rather than give a damaged value."""
+        row = alias or self.name
+        return ", ".join(checked(self.name, x, row) if x in self.checked else f"{row}.{x}" for x in names)
 
     def declare(self, names: Iterable[str]) -> str:
         return ", ".join(f"{name} {self.columns[name]}" for name in names)
@@ -34,7 +44,12 @@ Layout = dict[str, Table]
 
 def layout(migrations: Sequence[Migration]) -> Layout:
     """The tables by name, in the order of their creation."""
-    with contextlib.closing(sqlite3.connect(":memory:")) as scratch:
+    return dict(_layout(tuple(map(tuple, migrations))))
+
+
+@functools.cache
+def _layout(migrations: Sequence[Migration]) -> Layout:
+    with contextlib.closing(sqlite3.connect(":memory:", factory=Connection)) as scratch:
         for migration in migrations:
             for step in migration:
                 if not isinstance(step, Conversion):
@@ -46,11 +61,13 @@ def layout(migrations: Sequence[Migration]) -> Layout:
 
 
 def _table(scratch: sqlite3.Connection, name: str) -> Table:
-    columns = scratch.execute("SELECT name, type, pk FROM pragma_table_info(?)", [name]).fetchall()
+    found = scratch.execute("SELECT name, type, pk FROM pragma_table_info(?)", [name]).fetchall()
+    columns = [each for each in found if not each[0].endswith("checksum")]
     required = 'SELECT name FROM pragma_table_info(?) WHERE "notnull" AND dflt_value IS NULL'
     return Table(
         name,
         {column: "{blob}" if kind == "BLOB" else kind for column, kind, _ in columns},
         [column for column, _, place in sorted(columns, key=lambda each: each[2]) if place],
         [column for (column,) in scratch.execute(required, [name])],
+        CHECKED[name] if columns != found else (),
     )

@@ -144,7 +144,7 @@ async def _name_installation(address: str, stamp: Stamp) -> None:
     if stamp.installation is None and not stamp.closed:
         async with closing(connect(address)) as store:
             await store.write(
-                "INSERT INTO documents VALUES ($1, $2) ON CONFLICT DO NOTHING",
+                "INSERT INTO documents (name, content) VALUES ($1, $2) ON CONFLICT DO NOTHING",
                 *(INSTALLATION, secrets.token_bytes(16)),
             )
 

@@ -268,7 +268,8 @@ async def _write_sessions(
             batch=batch_of(f"{table.declare(fixed)}, {position}, number BIGINT", rows),
         ),
         Statement(
-            "INSERT INTO pages SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING",
+            "INSERT INTO pages (session, start, stop, data) "
+            "SELECT * FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING",
             batch=batch_of("session BIGINT, start INTEGER, stop INTEGER, data {blob}", pages),
         ),
         Statement(

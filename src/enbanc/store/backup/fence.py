@@ -60,9 +60,9 @@ async def close(path: Path, move: bytes) -> None:
         tables = await table_names(store) - _UNFENCED
     await _define(
         path,
-        f"INSERT INTO documents VALUES ('{CLOSED}', x'{MOVING.hex()}')",
-        f"REPLACE INTO documents VALUES ('{TAKEN_AT}', CAST('{time.time()}' AS BLOB))",
-        f"REPLACE INTO documents VALUES ('{MOVE}', x'{move.hex()}')",
+        f"INSERT INTO documents (name, content) VALUES ('{CLOSED}', x'{MOVING.hex()}')",
+        f"REPLACE INTO documents (name, content) VALUES ('{TAKEN_AT}', CAST('{time.time()}' AS BLOB))",
+        f"REPLACE INTO documents (name, content) VALUES ('{MOVE}', x'{move.hex()}')",
         f"PRAGMA user_version = {executor.MOVED}",
         *(_fence(table, event) for table in tables for event in ("INSERT", "UPDATE", "DELETE")),
     )

@@ -191,7 +191,7 @@ class Undeleter:
             unlisting("tombstones", "i.id = $1", (name,)),
             Statement(insert, batch=batch_of(_SESSIONS.declare(row), [[*row.values()]]), guard=True),
             Statement(
-                f"""INSERT INTO pages SELECT s.number, start, stop, data
+                f"""INSERT INTO pages (session, start, stop, data) SELECT s.number, start, stop, data
                     FROM {{batch}} CROSS JOIN sessions AS s WHERE {same("s.id", "$1")}""",
                 (name,),
                 Batch("start INTEGER, stop INTEGER, data {blob}", pages),

@@ -10,6 +10,7 @@ from enbanc.store.integrity.inventory import Loss, ranges, same
 from enbanc.store.migrations.inventory import LIST_REFERENCES, REFERENCE
 from enbanc.store.tables.scopes import lock_of
 
+_SCOPES = "scopes (user_id, scope, revision, names, choices)"
 _SCOPE = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
 _TERMS = f"{same('user_id', '$1')} AND {same('matter', '$2')}"
 _ENTRY = f"""inventory WHERE kind = 'scopes' AND {same("id", "$1 || ' ' || $2")}"""
@@ -77,12 +78,14 @@ async def restore(database: Database, copy: Reader, name: str) -> None:
         f"SELECT revision, names, choices FROM scopes WHERE {_SCOPE} AND checksum = {{checksum}}(choices)",
         *key,
     ):
-        insert = f"""INSERT INTO scopes SELECT $1, $2, $3, coalesce((SELECT count FROM {_ENTRY}), $4), $5
+        insert = f"""INSERT INTO {_SCOPES}
+                     SELECT $1, $2, $3, coalesce((SELECT count FROM {_ENTRY}), $4), $5
                      WHERE $3 = {_LAST} ON CONFLICT (user_id, scope) DO UPDATE
                      SET revision = excluded.revision, choices = excluded.choices"""
         statements.append(Statement(insert, (user, scope, revision, names, choices)))
     terms = await copy.read(f"SELECT id, term, kind FROM terms WHERE {_TERMS}", *key)
-    insert = "INSERT INTO terms SELECT $1, $2, id, term, kind FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"
+    insert = """INSERT INTO terms (user_id, matter, id, term, kind)
+                SELECT $1, $2, id, term, kind FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
     statements.append(Statement(insert, key, Batch("id TEXT, term TEXT, kind TEXT", terms)))
     await database.transact(*statements, lock=lock_of(user))
 
@@ -90,7 +93,8 @@ async def restore(database: Database, copy: Reader, name: str) -> None:
 async def give_up(database: Database, name: str) -> None:
     """The scope goes on with what is left of it, which may be nothing."""
     key, held = name.split(" ", 1), f"(SELECT count(*) FROM terms WHERE {_TERMS})"
-    sql = f"""INSERT INTO scopes SELECT $1, $2, {_LAST}, {held}, {{no_bytes}}
+    sql = f"""INSERT INTO {_SCOPES}
+                     SELECT $1, $2, {_LAST}, {held}, {{no_bytes}}
               WHERE EXISTS (SELECT 1 FROM session_scopes WHERE {_SCOPE})
               ON CONFLICT (user_id, scope) DO UPDATE
               SET revision = excluded.revision, names = excluded.names"""

@@ -247,7 +247,7 @@ async def _insert_pages(database: Database, copy: Reader, session: str) -> None:
         session,
     )
     insert = """
-        INSERT INTO pages SELECT s.number, batch.start, batch.stop, batch.data
+        INSERT INTO pages (session, start, stop, data) SELECT s.number, batch.start, batch.stop, batch.data
         FROM {batch} CROSS JOIN sessions AS s LEFT JOIN live ON live.id = s.id
         WHERE s.id = $1 AND batch.stop <= coalesce(
             live.sealed, CASE WHEN s.finish_reason IS NULL THEN batch.stop ELSE s.count END)

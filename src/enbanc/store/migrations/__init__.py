@@ -20,6 +20,7 @@ from enbanc.store.migrations import (
     scopes,
     search,
     sign_in,
+    stored_checksums,
     strokes,
     terms,
     timings,
@@ -47,6 +48,10 @@ MIGRATIONS: Sequence[Migration] = (
         *checksums.STEPS,
         *undeleting.STEPS,
         *waiting_requests.STEPS,
+    ),
+    (
+        # A part that adds a table or changes a trigger goes after this one.
+        *stored_checksums.STEPS,
     ),
     # The next one goes above this line.
 )

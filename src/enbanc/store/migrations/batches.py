@@ -19,7 +19,7 @@ STEPS: Migration = (
     "CREATE INDEX files_by_user ON files (user_id, created_at)",
     """CREATE TABLE file_pieces (
         id TEXT PRIMARY KEY, line INTEGER NOT NULL, content {blob} NOT NULL,
-        checksum {blob} GENERATED ALWAYS AS ({checksum}(content)) {generated})""",
+        checksum {blob} GENERATED ALWAYS AS ({checksum_in_7}(content)) {generated})""",
     """CREATE TABLE batches (
         id TEXT PRIMARY KEY, user_id TEXT NOT NULL, created_at FLOAT NOT NULL, minute BIGINT NOT NULL,
         content {blob} NOT NULL, progress {blob} NOT NULL, beats BIGINT NOT NULL DEFAULT 0,

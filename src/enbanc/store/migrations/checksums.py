@@ -8,6 +8,6 @@ from enbanc.store.database import Migration
 
 STEPS: Migration = tuple(
     f"ALTER TABLE {table} ADD COLUMN checksum {{blob}} "
-    f"GENERATED ALWAYS AS ({{checksum}}({value})) {{generated}}"
+    f"GENERATED ALWAYS AS ({{checksum_in_7}}({value})) {{generated}}"
     for table, value in [("sessions", "request"), ("search_blocks", "bits"), ("scopes", "choices")]
 )

@@ -9,9 +9,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 
 import asyncpg
 
-from enbanc.store.database import Batch, Definition, DropTrigger, Reader, Row, Statement, Step, Value
-from enbanc.store.errors import SnapshotLost, StoreError, Unavailable
+from enbanc.store.database import Batch, Definition, DropTrigger, Only, Reader, Row, Statement, Step, Value
+from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity.inventory import Loss
+from enbanc.store.migrations.stored_checksums import MISMATCH
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, distance_s, fetch
@@ -37,6 +38,7 @@ _DIALECT = {
     "is_batch_id": "= ANY (ARRAY[batch.id])",
     "position": "strpos",
     "checksum": "sha256",
+    "checksum_in_7": "sha256",
     "generated": "STORED",
     "for_share": "FOR SHARE",
     "rewritten_often": "WITH (fillfactor = 30)",
@@ -44,6 +46,11 @@ _DIALECT = {
     "unix_time": "date_part('epoch', clock_timestamp())",
     "random_bytes": "uuid_send(gen_random_uuid())",
     "tables": "(SELECT tablename::text AS name FROM pg_tables WHERE schemaname = 'enbanc')",
+    "columns": """(SELECT table_name || '.' || column_name AS name
+        FROM information_schema.columns WHERE table_schema = 'enbanc')""",
+    "triggers": """(SELECT tgname::text AS name FROM pg_trigger JOIN pg_class AS t ON t.oid = tgrelid
+        WHERE t.relnamespace = to_regnamespace('enbanc') AND tgenabled <> 'D')""",
+    "indexes": "(SELECT indexname::text AS name FROM pg_indexes WHERE schemaname = 'enbanc')",
     "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",
 }
 _BARRIER = "SELECT txid_current(), pg_logical_emit_message(true, 'enbanc', '')"
@@ -56,7 +63,7 @@ _FROZEN_S = 5.0
 _SLOWEST_BYTES_PER_S = 100_000
 """The time in which a large statement is sent counts as silence."""
 _SNAPSHOT = """BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
-    SET LOCAL idle_in_transaction_session_timeout = '12h'; SELECT 1"""
+    SET LOCAL idle_in_transaction_session_timeout = '12h'; SELECT 1; SAVEPOINT sound"""
 _SNAPSHOT_PATIENCE_S = 120.0
 _REINDEX_PATIENCE_S = 3600.0
 _OWN_SCHEMA = "DO $$ BEGIN IF to_regnamespace('enbanc') IS NULL THEN CREATE SCHEMA enbanc; END IF; END $$"
@@ -318,7 +325,11 @@ class _Snapshot:
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         text, values = _query(sql, arguments, batch)
-        return await self.within_patience(fetch(self._connection, text, *values))
+        try:
+            return await self.within_patience(fetch(self._connection, text, *values))
+        except Damaged:  # The rest of the same moment can still be read.
+            await self.within_patience(self._connection.execute("ROLLBACK TO sound"))
+            raise
 
     async def within_patience(self, asking: Awaitable[Sequence[Row]]) -> Sequence[Row]:
         deadline = asyncio.get_running_loop().call_later(_SNAPSHOT_PATIENCE_S, self._connection.terminate)
@@ -374,6 +385,8 @@ def _judge(error: Exception, repeatable: bool) -> str:
     reason = str(error.message or type(error).__name__)  # the rest of an error can quote a prompt
     if error.sqlstate.startswith("40"):  # a deadlock, rolled back
         return reason
+    if error.sqlstate == MISMATCH:
+        raise Damaged(reason)
     if error.sqlstate in ("XX001", "XX002"):
         raise Loss("database", reason).error()
     raise (Unavailable if error.sqlstate.startswith(("53", "58")) else StoreError)(reason)
@@ -405,6 +418,8 @@ def _translate(sql: str, arguments: int, batch_columns: str) -> str:
 
 
 def _definition(statement: Definition) -> str:
+    if isinstance(statement, Only):
+        return _definition(statement.step) if statement.dialect == "postgres" else "SELECT 1"
     if isinstance(statement, str):
         return statement
     if isinstance(statement, DropTrigger):

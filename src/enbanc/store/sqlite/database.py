@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import re
 import socket
 import sys
 import zlib
@@ -16,6 +17,7 @@ from enbanc.store.database import (
     Batch,
     Definition,
     DropTrigger,
+    Only,
     Reader,
     Row,
     Statement,
@@ -28,13 +30,15 @@ from enbanc.store.sqlite.executor import Reply
 
 _READERS = 2
 _TIMEOUT_S = 30
+_REINDEX_PATIENCE_S = 3600
 _DIALECT = {
     "blob": "BLOB",
     "no_bytes": "x''",
     "serial": "INTEGER PRIMARY KEY AUTOINCREMENT",
     "is_batch_id": "= batch.id",
     "position": "instr",
-    "checksum": "length",  # SQLite keeps a long value with its row.
+    "checksum": "checksum_of",
+    "checksum_in_7": "length",
     "generated": "VIRTUAL",
     "for_share": "",
     "rewritten_often": "WITHOUT ROWID",
@@ -42,6 +46,10 @@ _DIALECT = {
     "unix_time": "((julianday('now') - 2440587.5) * 86400)",
     "random_bytes": "randomblob(16)",
     "tables": "(SELECT name FROM sqlite_master WHERE type = 'table')",
+    "columns": """(SELECT t.name || '.' || c.name AS name
+        FROM sqlite_master AS t, pragma_table_info(t.name) AS c WHERE t.type = 'table')""",
+    "triggers": "(SELECT name FROM sqlite_master WHERE type = 'trigger')",
+    "indexes": "(SELECT name FROM sqlite_master WHERE type = 'index')",
     "number_sessions_after": """REPLACE INTO sqlite_sequence (rowid, name, seq)
         VALUES ((SELECT rowid FROM sqlite_sequence WHERE name = 'sessions'), 'sessions', $1)""",
 }
@@ -74,7 +82,9 @@ class SqliteDatabase:
         return _last(await reader.ask(_statements(sql, arguments, batch)))
 
     async def reindex(self, table: str) -> None:
-        """SQLite reports a blank page, and never uses it again."""
+        """A blank end of a long row changes its last columns. Any other blank page is beyond this."""
+        with contextlib.suppress(Damaged):
+            await self.define([f"REINDEX {table}"], patience_s=_REINDEX_PATIENCE_S)
 
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self.read(sql, *arguments, batch=batch)
@@ -230,11 +240,15 @@ def _statements(sql: str, arguments: Sequence[Value], batch: Batch | None) -> li
 
 @functools.lru_cache(256)
 def _translate(sql: str, batch: str = "") -> str:
+    # Python would refuse to pass a function a damaged text that is no longer UTF-8.
+    sql = re.sub(r"(?<=\{checksum\}\()([\w.]+)", r"CAST(\1 AS BLOB)", sql)
     return sql.format(batch=batch, **_DIALECT).replace("$", "?")
 
 
 def definition(statement: Definition) -> str:
     """A step of a migration in SQLite's dialect."""
+    if isinstance(statement, Only):
+        return definition(statement.step if statement.dialect == "sqlite" else "SELECT 1")
     if isinstance(statement, str):
         return _translate(statement)
     if isinstance(statement, DropTrigger):

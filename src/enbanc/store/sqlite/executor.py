@@ -14,6 +14,7 @@ import signal
 import sqlite3
 import struct
 import sys
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 from urllib.parse import quote
@@ -52,6 +53,26 @@ def unframe(buffer: bytearray) -> list[Any]:
         at = end
     del buffer[:at]
     return messages
+
+
+class Connection(sqlite3.Connection):
+    """It has the functions that the store's SQL needs for checksums."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.complaints = complaints = list[str]()
+        """SQLite does not pass on what a function has raised."""
+
+        def damaged(complaint: str) -> None:
+            complaints.append(complaint)
+            raise ValueError(complaint)
+
+        self.create_function("damaged", 1, damaged)
+        self.create_function("checksum_of", 1, _checksum, deterministic=True)
+
+
+def _checksum(value: bytes | None) -> bytes | None:
+    return None if value is None else zlib.crc32(value).to_bytes(4)
 
 
 class Executor:
@@ -106,7 +127,7 @@ class Executor:
         try:
             reply: Reply = "rows", perform(connection, request)
         except (sqlite3.Error, OverflowError, UnicodeError) as error:
-            reply = _failure(error)
+            reply = ("damaged", connection.complaints.pop()) if connection.complaints else _failure(error)
             if reply[0] == "unavailable" or not connection.in_transaction:
                 raise
         if reply[0] != "rows" or reply[1] is None:
@@ -128,9 +149,9 @@ class Executor:
             fcntl.flock(self._turns, fcntl.LOCK_UN)
 
 
-def _connect(path: str, first: str = "", options: str = "") -> sqlite3.Connection:
+def _connect(path: str, first: str = "", options: str = "") -> Connection:
     connection = sqlite3.connect(
-        f"file:{quote(os.fsencode(path))}{options}", 5, isolation_level=None, uri=True
+        f"file:{quote(os.fsencode(path))}{options}", 5, isolation_level=None, uri=True, factory=Connection
     )
     try:
         connection.executescript(f"{first}; PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16000")
@@ -140,7 +161,7 @@ def _connect(path: str, first: str = "", options: str = "") -> sqlite3.Connectio
     return connection
 
 
-def open_snapshot(path: str) -> sqlite3.Connection:
+def open_snapshot(path: str) -> Connection:
     """A store that no node has open needs files beside it, which a full or read-only disk cannot take."""
     try:
         connection = _connect(path)
@@ -171,6 +192,8 @@ def perform(connection: sqlite3.Connection, request: Sequence[Statement]) -> lis
 
 
 def _failure(error: Exception) -> Reply:
+    if str(error).startswith("Could not decode"):  # The rest would quote the text.
+        return "damaged", "a text is not as it was written"
     code = getattr(error, "sqlite_errorname", "_").split("_")[1]
     transient = code in _TRANSIENT or isinstance(error, OSError)
     return "unavailable" if transient else "damaged" if code == "CORRUPT" else "refused", str(error)

@@ -8,6 +8,7 @@ import msgspec
 
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, same
 from enbanc.store.integrity.inventory import Loss, lost_row, read_whole, unseen
+from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables import batch_ids
 from enbanc.store.tables.uptime import MINUTES
 
@@ -18,6 +19,10 @@ _PIECES_AT_ONCE = 64
 _UPLOAD_MINUTES = 10
 """An upload that has saved nothing for so long has lost its gateway."""
 _COLUMNS = "id, user_id, created_at, purpose, content"
+_READ = f"""id, user_id, created_at, purpose,
+    CASE WHEN (SELECT 1 FROM tombstones AS t WHERE {same("t.id", "files.id")} LIMIT 1) IS NULL
+    THEN {checked("files", "content")} END"""
+"""A row that has a tombstone is one that its deletion missed. It reads as damaged."""
 _NOT_DELETED = "NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1)"
 _PIECE = "line, CASE WHEN checksum = {checksum}(content) THEN content END"
 
@@ -73,12 +78,12 @@ class Files:
         return bool(await self._database.transact(unfinished, adding(file), keep, lock=file.id))
 
     async def get(self, file: str) -> FileRecord | None:
-        sql = f"SELECT {_COLUMNS} FROM files WHERE {same('id', '$1')}"
+        sql = f"SELECT {_READ} FROM files WHERE {same('id', '$1')}"
         return next(map(_file, await read_whole(self._database, sql, [lost_row("files")], file)), None)
 
     async def of_user(self, user: str) -> list[FileRecord]:
         """The newest first."""
-        sql = f"SELECT {_COLUMNS} FROM files WHERE {same('user_id', '$1')}"
+        sql = f"SELECT {_READ} FROM files WHERE {same('user_id', '$1')}"
         proof = unseen("files", same("i.user_id", "$1"))
         return list(map(_file, await read_whole(self._database, sql, [proof], user, order="3 DESC, 1")))
 
@@ -119,4 +124,6 @@ def tombstone(name: str) -> Statement:
 
 
 def _file(row: Row) -> FileRecord:
+    if row[-1] is None:
+        raise Loss("deletion", row[0]).error()
     return FileRecord(*row[:-1], *msgspec.msgpack.decode(row[-1]))

@@ -11,6 +11,7 @@ from enbanc.domain.session import FinishReason, Session
 from enbanc.store.database import Batch, Database, same
 from enbanc.store.errors import Unavailable
 from enbanc.store.integrity.inventory import apart
+from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables import segments
 from enbanc.store.tables.sessions import Sessions
 
@@ -151,7 +152,8 @@ _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segmen
 _AT_EPOCH = "live.id {is_batch_id} AND (live.id = batch.id) IS TRUE AND live.epoch = batch.epoch"
 _AT_START = f"{_AT_EPOCH} AND live.count = batch.start"
 _APPEND = f"""
-    UPDATE live SET count = batch.stop, tail = CAST(live.tail || batch.segment AS {{blob}}),
+    UPDATE live SET count = batch.stop,
+                    tail = CAST({checked("live", "tail")} || batch.segment AS {{blob}}),
                     dropped = live.dropped + batch.dropped,
                     finish_reason = batch.finish_reason, failure = batch.failure, cached = batch.cached
     FROM {{batch}} WHERE {_AT_START} AND NOT EXISTS (

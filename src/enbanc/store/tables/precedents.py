@@ -8,13 +8,15 @@ import msgspec
 from enbanc.domain.search import distinct_words, query_words
 from enbanc.store.database import Database, Statement
 from enbanc.store.integrity.inventory import Loss, lost, lost_row, read_whole, same, unlisting
+from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables.registry import Registry
 
 MOST_PRECEDENTS = 2000
 MOST_CHARACTERS = 10_000_000
 """Of all the texts together. Every coordinator and server holds their tokens."""
 _PREVIEW = 200
-_SUMMARY = "id, title, preview, characters, created_at"
+_TITLE, _START, _WORDS, _TEXT = (checked("precedents", x) for x in ("title", "preview", "words", "content"))
+_SUMMARY = f"id, {_TITLE} AS title, {_START} AS preview, characters, created_at"
 _NONE_LOST = [lost("precedents")]
 
 
@@ -43,7 +45,7 @@ class Precedents:
         name = hashlib.sha256(msgspec.msgpack.encode((title, text))).hexdigest()[:24]
         words = distinct_words(f"{title}\n{text}")
         insert = Statement(
-            f"""INSERT INTO precedents ({_SUMMARY}, words, content)
+            f"""INSERT INTO precedents (id, title, preview, characters, created_at, words, content)
                 SELECT $1, $2, $3, $4, $5, $6, $7
                 WHERE (SELECT count(*) FROM precedents) < {MOST_PRECEDENTS}
                   AND (SELECT coalesce(sum(characters), 0) FROM precedents) <= $8
@@ -75,7 +77,7 @@ class Precedents:
             await Registry(self._database).note_change()
 
     async def get(self, precedent: str) -> Precedent | None:
-        sql = f"SELECT {_SUMMARY}, content FROM precedents WHERE {same('id', '$1')}"
+        sql = f"SELECT {_SUMMARY}, {_TEXT} AS content FROM precedents WHERE {same('id', '$1')}"
         rows = await read_whole(self._database, sql, [lost_row("precedents")], precedent)
         return Precedent(*rows[0]) if rows else None
 
@@ -83,7 +85,7 @@ class Precedents:
         """The texts of those whose preview is a start of `text`."""
         rows = await read_whole(
             self._database,
-            "SELECT content FROM precedents WHERE preview = substr($1, 1, length(preview))",
+            f"SELECT {_TEXT} FROM precedents WHERE preview = substr($1, 1, length(preview))",
             _NONE_LOST,
             text[:_PREVIEW].partition("\0")[0],
         )
@@ -97,7 +99,7 @@ class Precedents:
     async def search(self, query: str = "") -> list[PrecedentSummary]:
         """Those whose title or text has every word of the query, in order of title."""
         words = query_words(query)
-        holds = " AND ".join(["TRUE", *(f"{{position}}(words, ${n}) > 0" for n, _ in enumerate(words, 1))])
+        holds = " AND ".join(["TRUE", *(f"{{position}}({_WORDS}, ${n}) > 0" for n, _ in enumerate(words, 1))])
         sql = f"SELECT {_SUMMARY} FROM precedents WHERE {holds}"
         rows = await read_whole(self._database, sql, _NONE_LOST, *words)
         return sorted(

@@ -6,9 +6,11 @@ import msgspec
 
 from enbanc.store.database import Database, Statement
 from enbanc.store.integrity.inventory import Loss, lost_row, read_whole, same, unlisting
+from enbanc.store.migrations.stored_checksums import checked
 from enbanc.wire.identity.credentials import grants_document
 
 CHANGE = "change/"
+_CONTENT = checked("documents", "content")
 
 
 class Coordinator(msgspec.Struct, frozen=True):
@@ -58,7 +60,7 @@ class Registry:
         )
 
     async def get(self, name: str) -> bytes | None:
-        sql = f"SELECT content FROM documents WHERE {same('name', '$1')}"
+        sql = f"SELECT {_CONTENT} FROM documents WHERE {same('name', '$1')}"
         rows = await read_whole(self._database, sql, [lost_row("documents")], name)
         return rows[0][0] if rows else None
 
@@ -67,7 +69,7 @@ class Registry:
         rows = await self._database.write(
             f"""INSERT INTO documents (name, content) SELECT $1, $2
                 WHERE {lost_row("documents")} IS NULL
-                ON CONFLICT (name) DO UPDATE SET content = documents.content
+                ON CONFLICT (name) DO UPDATE SET content = {_CONTENT}
                 WHERE documents.name || '' = $1 RETURNING content""",
             *(name, content),
         )

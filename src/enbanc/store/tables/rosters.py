@@ -9,6 +9,7 @@ from enbanc.store.database import Database, Statement
 from enbanc.store.errors import RosterChanged, RosterRetired
 from enbanc.store.integrity.inventory import lost, lost_row, read_whole, same
 from enbanc.store.lookups import Lookups
+from enbanc.store.migrations.stored_checksums import checked
 
 
 class RosterRecord(msgspec.Struct, frozen=True):
@@ -56,7 +57,7 @@ class Rosters:
 
     async def get(self, roster: str) -> Roster | None:
         """Any roster ever added. Rosters never change, so the answer can be cached."""
-        sql = f"SELECT content FROM rosters WHERE {same('id', '$1')}"
+        sql = f"SELECT {_CONTENT} FROM rosters WHERE {same('id', '$1')}"
         rows = await read_whole(self._database, sql, [lost_row("rosters")], roster)
         return _decode(rows[0][0]) if rows else None
 
@@ -66,7 +67,7 @@ class Rosters:
     async def all(self) -> list[RosterRecord]:
         rows = await read_whole(
             self._database,
-            f"""SELECT id, content, id IN ({CURRENT}), created_at, retired_at,
+            f"""SELECT id, {_CONTENT}, id IN ({CURRENT}), created_at, retired_at,
                        (SELECT count(*) FROM live WHERE live.roster = rosters.id)
                 FROM rosters""",
             [lost("rosters")],
@@ -79,7 +80,7 @@ class Rosters:
 
     async def last_weights(self) -> dict[str, float]:
         """Each firm's weight in the latest roster to be current that seated it."""
-        sql = "SELECT content, adopted FROM rosters WHERE adopted > 0"
+        sql = f"SELECT {_CONTENT}, adopted FROM rosters WHERE adopted > 0"
         rows = await read_whole(self._database, sql, [lost("rosters")], order="2")
         return {member.firm: member.weight for content, _ in rows for member in _decode(content).members}
 
@@ -90,7 +91,7 @@ class Rosters:
         )
 
     async def tokenizer(self, fingerprint: str) -> bytes | None:
-        sql = f"SELECT content FROM tokenizers WHERE {same('fingerprint', '$1')}"
+        sql = f"SELECT {checked('tokenizers', 'content')} FROM tokenizers WHERE {same('fingerprint', '$1')}"
         rows = await read_whole(self._database, sql, [lost_row("tokenizers")], fingerprint)
         return rows[0][0] if rows else None
 
@@ -113,12 +114,13 @@ class Rosters:
 
     async def _read_current(self, _: list[None]) -> dict[None, Roster]:
         later = "i.retired_at IS NULL AND i.adopted > (SELECT coalesce(max(adopted), 0) FROM found)"
-        sql = f"SELECT content, adopted FROM rosters WHERE {same('id', f'({CURRENT})')}"
+        sql = f"SELECT {_CONTENT}, adopted FROM rosters WHERE {same('id', f'({CURRENT})')}"
         rows = await read_whole(self._database, sql, [lost("rosters", later)])
         return {None: _decode(rows[0][0])} if rows else {}
 
 
 CURRENT = "SELECT id FROM rosters WHERE adopted > 0 AND retired_at IS NULL ORDER BY adopted DESC, id LIMIT 1"
+_CONTENT = checked("rosters", "content")
 _ADOPTIONS = "SELECT coalesce(max(adopted), 0) FROM rosters"
 _LOCK = "rosters"
 _decode = msgspec.json.Decoder(Roster).decode

@@ -18,6 +18,7 @@ from enbanc.domain.spelling import label_key
 from enbanc.store.backup.stamps import LINEAGE
 from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.errors import Damaged
+from enbanc.store.migrations.stored_checksums import checked
 
 NEW = -1
 """As `hidden_at`: the version that the write of this Hide will make."""
@@ -32,6 +33,10 @@ _COUNT = f"""(SELECT coalesce(max(version), 0) FROM (
     UNION ALL SELECT version FROM inventory WHERE {same("id", "$1")} AND kind = 'choice_versions'
     UNION ALL SELECT max(revision) FROM scopes WHERE {same("user_id", "$1")}) AS known)"""
 """It outlasts the loss of any one of those rows."""
+_LINEAGE = f"""coalesce(
+    (SELECT {checked("documents", "content")} FROM documents WHERE {same("name", repr(LINEAGE))} LIMIT 1),
+    (SELECT {checked("inventory", "content")} FROM inventory
+     WHERE {same("id", repr(LINEAGE))} AND kind = 'documents' LIMIT 1))"""
 _WITNESSED = "(SELECT max(revision) FROM session_scopes AS w WHERE w.user_id = $1 AND w.scope = batch.id)"
 _IN_MATTER = "SELECT 1 FROM sessions AS m WHERE m.user_id = $1 AND m.matter_key = batch.id AND m.matter <> ''"
 _JOINED = f"{{batch}} LEFT JOIN scopes AS s ON {same('s.user_id', '$1')} AND {same('s.scope', 'batch.id')}"
@@ -132,8 +137,9 @@ class Scopes:
                 FROM {_JOINED}
                 WHERE s.scope IS NOT NULL OR {_WITNESSED} IS NOT NULL OR EXISTS ({_IN_MATTER})
                 UNION ALL SELECT 1, '', {_COUNT}, 0, 0, '', '',
-                                 (SELECT content FROM documents WHERE name = '{LINEAGE}')
-                UNION ALL SELECT 2, batch.id, 0, 0, 0, term, kind, NULL FROM {{batch}} CROSS JOIN terms
+                                 {_LINEAGE}
+                UNION ALL SELECT 2, batch.id, 0, 0, 0, {checked("terms", "term")}, kind, NULL
+                FROM {{batch}} CROSS JOIN terms
                 WHERE batch.detected AND {same("terms.user_id", "$1")}
                 AND {same("terms.matter", "batch.id")} AND {all_names} <= {_MOST_DETECTED}""",
             user,
@@ -179,7 +185,8 @@ def referring(session: str, user: str, scopes: Sequence[str], change: Change | N
     """They follow the statement that inserts the session. A scope that was lost is not made anew."""
     if not scopes:
         return []
-    begin = f"""INSERT INTO scopes SELECT $1, id, 0, 0, {{no_bytes}} FROM {{batch}}
+    begin = f"""INSERT INTO scopes (user_id, scope, revision, names, choices)
+                SELECT $1, id, 0, 0, {{no_bytes}} FROM {{batch}}
                 WHERE {_WITNESSED} IS NULL AND NOT EXISTS ({_IN_MATTER} AND m.id <> $2)
                 ON CONFLICT DO NOTHING"""
     witness = f"""INSERT INTO session_scopes SELECT $2, batch.id, $1, coalesce(s.revision, 0)
@@ -205,7 +212,8 @@ def _changing(user: str, scope: str, change: Change) -> list[Statement]:
         statements += [Statement(save, (user, scope, content)), Statement(count, (user,))]
     if change.detected:
         held = f"(SELECT count(*) FROM terms WHERE {same('user_id', '$1')} AND {same('matter', '$2')})"
-        add = "INSERT INTO terms SELECT $1, $2, id, term, kind FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"
+        add = """INSERT INTO terms (user_id, matter, id, term, kind)
+                 SELECT $1, $2, id, term, kind FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
         # PostgreSQL's text cannot hold NUL, and no match depends on one.
         kinds = {term.replace("\0", ""): kind for term, kind in change.detected.items()}
         rows = [(digest(term), term, kind) for term, kind in kinds.items()]

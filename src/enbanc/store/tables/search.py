@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from enbanc.store.database import Batch, Database, Row, Value, rechecked
 from enbanc.store.integrity.inventory import lost_row, of_kind, read_whole, same, unseen
+from enbanc.store.migrations.stored_checksums import unsound
 from enbanc.store.tables import chunks
 from enbanc.store.tables.sessions import is_prefill, number_of
 
@@ -75,7 +76,8 @@ class Scan:
         passed = rechecked(f"i.user_id = $1 AND i.number < $2 AND i.number >= {reached}")
         rows = await read_whole(
             self._database,
-            f"""SELECT session AS number, CASE WHEN words IS NULL OR {_holds(len(self._words))} THEN (
+            f"""SELECT session AS number,
+                CASE WHEN words IS NULL OR {_holds(len(self._words))} OR {unsound("search_words")} THEN (
                     SELECT CASE WHEN matter = coalesce($3, matter) AND NOT {is_prefill("id")}
                                 THEN id ELSE '' END
                     FROM sessions WHERE {same("number", "session")} AND user_id = $1) ELSE '' END AS id
@@ -159,7 +161,8 @@ class SearchIndex:
     async def _seal(self, user: str) -> None:
         """The filter is saved first, so no row is ever in a block that lacks one."""
         rows = await self._database.read(
-            f"""SELECT session, words, chunks FROM search_words WHERE block = {_LOOSE} AND user_id = $1
+            f"""SELECT session, words, chunks FROM search_words
+                WHERE block = {_LOOSE} AND user_id = $1 AND NOT {unsound("search_words")}
                 ORDER BY session LIMIT {BLOCK}""",
             user,
         )
@@ -168,7 +171,8 @@ class SearchIndex:
         block = 1 + secrets.randbits(62)
         bits = await self._filter_of(rows)
         await self._database.write(
-            "INSERT INTO search_blocks VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", user, block, bits
+            "INSERT INTO search_blocks (user_id, block, bits) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+            *(user, block, bits),
         )
         if not await self._database.write(
             f"""UPDATE search_words SET block = $1 FROM {{batch}}

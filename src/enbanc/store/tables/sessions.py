@@ -17,6 +17,7 @@ from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement,
 from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same, unseen
 from enbanc.store.lookups import Lookups
+from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables import chunks, recipes, segments
 from enbanc.store.tables import scopes as terms
 from enbanc.store.tables.accounts import no_new_rule
@@ -36,10 +37,10 @@ _SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
 _CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
 _NONE_LOST = [in_batch(lost_row("sessions", "batch.id"))]
 _WITH_OUTPUT = f"""
-    SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count), coalesce(live.tail, {{no_bytes}}),
-           {_COLUMNS} FROM {_CHOSEN}
+    SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count),
+           coalesce({checked("live", "tail")}, {{no_bytes}}), {_COLUMNS} FROM {_CHOSEN}
     UNION ALL
-    SELECT pages.start, pages.stop, pages.data, NULL, s.id {", NULL" * 11} FROM {{batch}}
+    SELECT pages.start, pages.stop, {checked("pages", "data")}, NULL, s.id {", NULL" * 11} FROM {{batch}}
     CROSS JOIN sessions AS s CROSS JOIN pages
     WHERE {same("s.id", "batch.id")} AND {same("pages.session", "s.number")} AND pages.stop > $1
 """

@@ -7,13 +7,17 @@ import msgspec
 
 from enbanc.store.base import Store
 from enbanc.store.integrity.inventory import lost, proven, proving
+from enbanc.store.migrations.stored_checksums import checked, unsound
 from enbanc.store.tables.ledger import DISPUTE
 
 _CAP, _SETTLED = "standing/cap/", "settled/"
+_CONTENT = checked("documents", "content")
 _STANDING = proving(
-    "SELECT name, content FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'",
-    [lost("documents", "i.id LIKE 'standing/%'")],
+    f"""SELECT name, {_CONTENT} FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'
+        AND (name LIKE '{DISPUTE}%' OR NOT {unsound("documents")})""",
+    [lost("documents", f"i.id LIKE '{DISPUTE}%'")],
 )
+"""A cap needs no proof, since its server will say it again."""
 
 
 class ServerId(NamedTuple):
@@ -62,7 +66,7 @@ class Standings:
 
         The document holds a reason and a number for each dispute, and the first reason is shown.
         """
-        both = "$2 || documents.content" if overrule else "documents.content || $2"
+        both = f"$2 || {_CONTENT}" if overrule else f"{_CONTENT} || $2"
         await self._store.database.write(
             f"""INSERT INTO documents (name, content) SELECT $1, $2
                 WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = $3)

@@ -16,6 +16,7 @@ import msgspec
 from enbanc.domain.usage import FirmUsage, Period, Totals
 from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.integrity.inventory import in_batch, lost, lost_row, read_whole
+from enbanc.store.migrations.stored_checksums import checked
 
 MOST_ENTRIES = 10_000
 """That one write moves."""
@@ -52,12 +53,13 @@ class Usage:
         moved = "IN (SELECT id FROM {batch})"
         landed = await self._database.transact(
             Statement(
-                f"INSERT INTO {_TABLE} VALUES ($1, $2) {put} AND {_TABLE}.content = $3 RETURNING 1",
+                f"INSERT INTO {_TABLE} (id, content) VALUES ($1, $2) {put} "
+                f"AND {_TABLE}.content = $3 RETURNING 1",
                 (_TURN, following, turn),
                 guard=True,
             ),
             Statement(
-                f"INSERT INTO {_TABLE} SELECT * FROM {{batch}} WHERE TRUE {put}",
+                f"INSERT INTO {_TABLE} (id, content) SELECT * FROM {{batch}} WHERE TRUE {put}",
                 batch=Batch("id TEXT, content {blob}", encoded),
             ),
             Statement(
@@ -73,7 +75,7 @@ class Usage:
         within = f"substr({{}}, 1, {_DAY}) BETWEEN $1 AND $2"
         rows = await read_whole(
             self._database,
-            f"""SELECT id, content, 0 AS n, 0 AS prompt, 0 AS cached, 0 AS output
+            f"""SELECT id, {checked(_TABLE, "content")}, 0 AS n, 0 AS prompt, 0 AS cached, 0 AS output
                 FROM {_TABLE} WHERE {within.format("id")} UNION ALL
                 SELECT CAST($3 AS TEXT) || ' ' || firm, NULL, count(*),
                        sum(prompt_tokens), sum(cached_tokens), sum(output_tokens)
@@ -90,7 +92,8 @@ class Usage:
     async def _contents(self, names: list[str]) -> dict[str, bytes]:
         rows = await read_whole(
             self._database,
-            f"SELECT t.id, content FROM {{batch}} CROSS JOIN {_TABLE} AS t WHERE {same('t.id', 'batch.id')}",
+            f"SELECT t.id, {checked(_TABLE, 'content', 't')} "
+            f"FROM {{batch}} CROSS JOIN {_TABLE} AS t WHERE {same('t.id', 'batch.id')}",
             [in_batch(lost_row(_TABLE, "batch.id"))],
             batch=Batch("id TEXT", [(name,) for name in names]),
         )
