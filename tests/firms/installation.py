@@ -149,6 +149,7 @@ class Installation:
     def _start_dns(self) -> None:
         names = {name: [name] for name in self.machines} | {"all": list(_OPERATOR)}
         names |= {f"{label}link": ["a", "b"] for label in ("", *(f"{name}." for name in _OPERATOR))}
+        names |= {f"{name}.coordinators": [name] for name in _OPERATOR}
         records = [(name, self.machines[each][0]) for name, machines in names.items() for each in machines]
         flags = [f"--host-record={name}.example.org,{ip}" for name, ip in records]
         self._spawn("dns", "", "dnsmasq", "--no-daemon", "-C", "/dev/null", "-R", "-h", "--local=/#/", *flags)

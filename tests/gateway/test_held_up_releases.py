@@ -90,12 +90,10 @@ async def test_openais_routes_take_the_version_too(rig: Rig) -> None:
 @pytest.mark.parametrize("gives_up", [False, True])
 async def test_the_clients_repeat_takes_back_no_later_hide(rig: Rig, gives_up: bool) -> None:
     async def hide_and_fail(request: web.BaseRequest) -> web.Response:
-        if request.path == "/v1/masks":
-            return web.json_response(await rig.user.call("POST", request.path, json=await request.json()))
         await hide_elk(rig)
         return web.Response(status=504)
 
-    options = {"matter": "Sale", "mask": {"release": ["elk", "owl"]}}
+    options = {"matter": "Sale", "mask": await rig.user.releasing("elk", "owl")}
     async with RawTestServer(hide_and_fail) as failing:
         urls = [str(failing.make_url("")), rig.url]
         start = enbanc.client.Client(urls, rig.user.key, patience_s=0 if gives_up else 120).start
@@ -116,9 +114,18 @@ async def test_a_call_with_a_programs_own_key_takes_back_only_the_hides_that_it_
         assert ("owl" in session.masking.prompt) == bool(seen)
 
 
+async def test_a_programs_fixed_list_of_releases_spares_a_hide_made_on_the_page(rig: Rig) -> None:
+    client = enbanc.client.Client(rig.url, rig.user.key)
+    start = partial(asyncio.to_thread, client.start, TEXT, matter="Sale", mask={"release": ["elk"]})
+    await start()
+    await hide_elk(rig)
+    assert "elk" not in (await start()).masking.prompt
+
+
 async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: Rig) -> None:
     with socket.socket() as down:
         down.bind(("127.0.0.1", 0))
         client = enbanc.client.Client([f"http://127.0.0.1:{down.getsockname()[1]}", rig.url], rig.user.key)
-        session = await asyncio.to_thread(client.start, TEXT, matter="Sale", mask={"release": ["owl"]})
+        mask = {"release": ["owl"], "seen": await asyncio.to_thread(client.choices_version)}
+        session = await asyncio.to_thread(client.start, TEXT, matter="Sale", mask=mask)
     await assert_half_hidden(rig, session.masking.prompt)

@@ -10,7 +10,9 @@ from typing import Any
 import pytest
 
 from enbanc.gateway.reading import retention
-from enbanc.store import Unavailable
+from enbanc.gateway.starting import proposals
+from enbanc.gateway.starting.token_cache import TokenCache
+from enbanc.store import Store, StoreError, Unavailable
 from enbanc.store.backup import backups
 from enbanc.wire.feed import Cancel
 from tests.gateway.batches.desk import line
@@ -308,3 +310,49 @@ async def test_a_late_write_of_off_spares_a_later_rule(
     await admin.call("PUT", RULES, json={"firm": "firm-00", "always": True})
     await writes[0]()
     assert await office.sent(FULL) == "[Party 1] is insolvent"
+
+
+async def test_a_revoked_users_unstarted_sessions_fail(office: Office) -> None:
+    await office.rig.only_gateway(max_sessions=1)
+    other, me = await office.rig.client("Bea"), await office.user.get("/v1/me")
+    sessions = await office.user.create(), await office.user.create(), await other.create()
+    await office.write(sessions[:1])
+    await office.rig.admin.call("POST", f"/v1/admin/users/{me['id']}/revoke")
+    assert await office.failed(*sessions) == [False, True, False]
+
+
+async def test_a_repeated_admission_spares_a_later_revocation(store: Store) -> None:
+    accounts = store.accounts
+    user = await accounts.sign_in("https://id.test", "jo", name="Jo", firm="a", email="")
+    await accounts.revoke(user.id)
+    await accounts.admit(user.id, "once")
+    await accounts.add_key(user.id, origin="sign_in", expires_at=1)
+    await accounts.revoke(user.id)
+    await accounts.admit(user.id, "once")
+    with pytest.raises(StoreError, match="the user was revoked"):
+        await accounts.add_key(user.id, origin="sign_in", expires_at=2)
+
+
+@one_database
+async def test_whatever_she_can_release_she_can_hide_again(office: Office) -> None:
+    link = "https://rooms.example.org/".ljust(1000, "a")
+    assert await office.sent(link, matter="Sale", mask={"release": [link]}) == link
+    await office.user.create(matter="Sale", mask={"hide": [link]})
+    assert await office.sent(f"See {link}", matter="Sale") == "See [Name 1]"
+
+
+@pytest.mark.parametrize("what", ["draft", "file"])
+async def test_every_gateway_forgets_her_texts_once_one_is_deleted(
+    office: Office, monkeypatch: pytest.MonkeyPatch, what: str
+) -> None:
+    cache, text = TokenCache(), "The Tenant shall pay. " * 100
+    monkeypatch.setattr(proposals, "_EXPIRE_EVERY_S", 0.05)
+    monkeypatch.setattr(proposals, "TokenCache", lambda: cache)
+    url = await office.rig.gateway()
+    ada, bea = [await office.rig.client(name, url) for name in ("Ada", "Bea")]
+    await bea.create(text)
+    kept = set(cache._entries._entries)
+    draft, file = await ada.create(text), await office.upload([line("a", prompt=text)])
+    assert set(cache._entries._entries) > kept > set()
+    await office.user.call("DELETE", f"/v1/sessions/{draft}" if what == "draft" else f"/v1/files/{file}")
+    await until(lambda: set(cache._entries._entries) == kept)

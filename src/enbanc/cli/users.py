@@ -22,7 +22,7 @@ from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
 from enbanc.domain.people import fold
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
-from enbanc.gateway.routes.admin import Account, Accounts, IssuedKeys, NewUser, NewUsers
+from enbanc.gateway.routes.admin import Account, Accounts, Admitted, IssuedKeys, NewUser, NewUsers
 from enbanc.gateway.routes.keys import Issued, KeyView, Revoked
 from enbanc.store import open_store
 from enbanc.store.tables.accounts import enrolled_id, new_key
@@ -111,12 +111,22 @@ def list_(client: Client, firm: Annotated[str | None, Option(help="Only this fir
 def revoke(
     client: Client, who: Annotated[str, Argument(help="A user's name, email or id, or one key's id.")]
 ) -> None:
-    """Revoke all of a user's keys, or one. The user's sessions stay."""
+    """Revoke one key, or a user: all their keys, their sign-in, and what waits. Their sessions stay."""
     user = find_user(client, who)
     if not user and not who.isalnum():
         raise ClientError("no user or key has this name or id; `enbanc users list` shows them")
     path = f"{_USERS}/{user.id}" if user else f"/v1/admin/keys/{quote(who)}"
     typer.echo(f"Keys revoked: {client.call('POST', f'{path}/revoke', Revoked).keys}")
+
+
+@app.command()
+@as_admin
+def admit(client: Client, who: Annotated[str, Argument(help="A user's name, email or id.")]) -> None:
+    """Let a revoked user sign in through their firm again."""
+    if (user := find_user(client, who)) is None:
+        raise ClientError("no user has this name or id; `enbanc users list` shows them")
+    client.call("POST", f"{_USERS}/{user.id}/admit", Admitted)
+    typer.echo(f"{user.name} may sign in again.")
 
 
 @app.command()

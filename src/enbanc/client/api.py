@@ -2,7 +2,6 @@
 
 import math
 import os
-import re
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar, Unpack
@@ -28,8 +27,6 @@ _EVENTS: dict[bytes, type[Event | Queued | Reading]] = {
 _OnQueued = Callable[[Queued], object] | None
 _OnReading = Callable[[Reading], object] | None
 _PAGE = 200
-_KEY_WITH_VERSION = re.compile(r"[0-9a-f]{32}-seen-([0-9]{1,16})")
-"""So that whoever repeats a release with the client's key repeats the version too."""
 
 
 class _Page(msgspec.Struct):
@@ -93,8 +90,7 @@ class Client:
     ) -> Session:
         """Start a session. However often the request is retried, it makes only one.
 
-        A release takes back the Hides that she had made when this was called. A call with a key of your own
-        may be a repeat, so it takes back only those of the `choices_version` that you give as `seen`.
+        A release takes back only the Hides of the `choices_version` that you give as `seen`.
         """
         return self._create("/v1/sessions", prompt, idempotency_key, options)
 
@@ -109,12 +105,7 @@ class Client:
         for name, value in options.items():
             if isinstance(value, float) and not math.isfinite(value):  # As null, it would mean the default.
                 raise ClientError(f"{name} must be a finite number")
-        key, mask = idempotency_key or secrets.token_hex(16), options.get("mask")
-        if isinstance(mask, Mapping) and mask.get("release") and "seen" not in mask:
-            if not idempotency_key:
-                key += f"-seen-{self.choices_version()}"
-            if versioned := _KEY_WITH_VERSION.fullmatch(key):
-                options["mask"] = {**mask, "seen": int(versioned[1])}
+        key = idempotency_key or secrets.token_hex(16)
         field = "messages" if prompt and not isinstance(prompt[0], str | int) else "prompt"
         try:
             body = msgspec.json.encode({field: prompt, **options})
@@ -129,7 +120,7 @@ class Client:
             raise
 
     def choices_version(self) -> int:
-        """The version of her choices to hide or release, for `seen` in a `mask`."""
+        """The version of her choices, for `seen` in a `mask`. Fetch it when she chooses to release."""
         return _decode(self._retried("POST", "/v1/masks", b'{"prompt": "."}', reads=True), _Masks).version
 
     def stream(

@@ -12,6 +12,7 @@ from enbanc.domain.turn import Turn
 MAX_TERMS = 500
 MAX_MASKS = 2000
 LONGEST_TERM = 200
+"""Of the detected ones that a matter remembers."""
 LONGEST_MASK = 1000
 """Characters. A longer span gets several placeholders, or the models could swell a text by repeating one."""
 RULE: Literal[2] = 2
@@ -71,7 +72,7 @@ class AskedTerms(Terms, frozen=True):
     """Words to `hide` that are not detected, and hidden ones to `release`."""
 
     hide: Annotated[
-        tuple[Annotated[str, Meta(max_length=LONGEST_TERM)], ...], Meta(max_length=MAX_TERMS)
+        tuple[Annotated[str, Meta(max_length=LONGEST_MASK)], ...], Meta(max_length=MAX_TERMS)
     ] = ()
     release: Annotated[
         tuple[Annotated[str, Meta(max_length=LONGEST_MASK)], ...], Meta(max_length=MAX_TERMS)

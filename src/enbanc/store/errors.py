@@ -39,6 +39,10 @@ class LoginSpent(StoreError):
     """This login at the user's provider, or a later one, has been given its key already."""
 
 
+class UserRevoked(StoreError):
+    """The operator has shut her out."""
+
+
 class LastAdminKey(StoreError):
     """The revocation would leave no admin key."""
 

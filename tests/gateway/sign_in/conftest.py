@@ -32,7 +32,7 @@ async def site(rig: Rig, tmp_path: Path) -> AsyncIterator[str]:
     url = f"http://127.0.0.1:{ports.reserve()}"
     settings, providers = f'url = "{url}"\n', []
     for firm, client, ours in [
-        ("north", {"client_secret": SECRET}, f'client_secret = "{SECRET}"'),
+        ("north", {"client_secret": SECRET}, f'client_secret = "{SECRET}"\nclaims = {{}}'),
         ("south", {"token_endpoint_auth_method": "none"}, 'claims = { groups = "lawyers" }'),
     ]:
         pipes = {"stdin": asyncio.subprocess.PIPE, "stdout": asyncio.subprocess.PIPE}

@@ -18,7 +18,7 @@ from enbanc.gateway.sign_in import oidc, providers
 from tests.gateway.rig import Client, Rig
 from tests.gateway.sign_in.careless import Careless
 
-PROVIDER = providers.Provider("https://id.firm.test", "enbanc")
+PROVIDER = providers.Provider("https://id.firm.test", "enbanc", {})
 KEY, OTHER_KEY, SHARED = ECKey.generate_key(), ECKey.generate_key(), OctKey.generate_key()
 
 
@@ -65,7 +65,7 @@ async def test_a_broken_provider_is_named_as_such(
         return web.json_response(dict.fromkeys(names, str(request.url.origin())) | changes)
 
     async with RawTestServer(metadata) as server:
-        firm = f'[firms.a]\nissuer = "http://127.0.0.1:{server.port}"\nclient_id = "c"'
+        firm = f'[firms.a]\nissuer = "http://127.0.0.1:{server.port}"\nclient_id = "c"\nclaims = {{}}'
         (tmp_path / "p.toml").write_text(f'url = "{rig.url}"\n{firm}')
         nobody = Client(rig.http, await rig.gateway(providers=str(tmp_path / "p.toml")), "")
         assert cause in (await nobody.call("POST", "/v1/sign-in/a", 502))["error"]["message"]
@@ -82,7 +82,7 @@ async def test_a_broken_provider_is_named_as_such(
 def test_an_unsafe_or_mistyped_file_stops_the_gateway(
     tmp_path: Path, url: str, firm: str, cause: str
 ) -> None:
-    (tmp_path / "p.toml").write_text(f'url = "{url}"\n[firms.a]\nclient_id = "c"\n{firm}')
+    (tmp_path / "p.toml").write_text(f'url = "{url}"\n[firms.a]\nclient_id = "c"\nclaims = {{}}\n{firm}')
     with pytest.raises(ConfigError, match=cause):
         providers.load(str(tmp_path / "p.toml"))
 

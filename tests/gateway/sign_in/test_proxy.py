@@ -17,7 +17,7 @@ async def test_the_proxy_gets_its_password_and_the_log_does_not(monkeypatch: pyt
     ):
         monkeypatch.setenv("https_proxy", f"http://clerk:sesame@{where}")
         monkeypatch.setenv("no_proxy", "")
-        party = RelyingParty(Provider("https://id.firm.test", "enbanc"), "https://drafting.test", http)
+        party = RelyingParty(Provider("https://id.firm.test", "enbanc", {}), "https://drafting.test", http)
         with structlog.testing.capture_logs() as logs, pytest.raises(ApiError):
             await party._discover()
     assert heads[0].startswith(b"CONNECT id.firm.test:443 ") and b"Basic Y2xlcms6c2VzYW1l" in heads[0]

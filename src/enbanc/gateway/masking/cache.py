@@ -47,6 +47,9 @@ class Cache:
                 break
             self._drop(oldest)
 
+    def users(self) -> set[str]:
+        return {user for user, _ in self._entries}
+
     def forget(self, user: str) -> None:
         for key in [key for key in self._entries if key[0] == user]:
             self._drop(key)

@@ -244,6 +244,7 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("POST /v1/admin/users/{id}/keys", "Give a user another key.", keys.Issued, status=201),
         Operation("GET /v1/admin/users", "List users and the ids of their keys.", admin.Accounts),
         Operation("POST /v1/admin/users/{id}/revoke", "Revoke all of a user's keys.", keys.Revoked),
+        Operation("POST /v1/admin/users/{id}/admit", "Let a revoked user sign in again.", admin.Admitted),
         Operation("POST /v1/admin/keys/{id}/revoke", "Revoke one key.", keys.Revoked),
         Operation("GET /v1/admin/rosters", "List rosters and the models on offer.", rosters.RosterList),
         Operation("POST /v1/admin/rosters", "Make a roster current.", RosterRecord, rosters.NewRoster, 201),

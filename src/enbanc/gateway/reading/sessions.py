@@ -17,6 +17,7 @@ from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.events import Event, events, reading_of
 from enbanc.gateway.reading.hub import Hub, Tail
 from enbanc.store import Store, User
+from enbanc.store.tables import deleters
 
 Events = AsyncGenerator[Event, None]
 MOST_STREAMS_PER_USER = 4000
@@ -96,6 +97,7 @@ class SessionService:
 
     async def delete(self, session_id: str) -> None:
         """Erase a session, whoever owns it. What goes with it goes first, so that a retry finds the rest."""
+        await deleters.note_owner(self._store.database, session_id)
         for unlisted in await self._store.sessions.going_with(session_id):
             await self._store.sessions.delete(unlisted)
             self.closed(unlisted, deleted=True)

@@ -60,6 +60,10 @@ class Accounts(msgspec.Struct):
     data: list[Account]
 
 
+class Admitted(msgspec.Struct):
+    id: str
+
+
 @routes.post("/v1/admin/users")
 async def add_user(request: web.Request) -> web.Response:
     await require_admin(request)
@@ -101,14 +105,25 @@ async def list_users(request: web.Request) -> web.Response:
 @routes.post(f"/v1/admin/users/{ID}/revoke")
 @routes.post(f"/v1/admin/keys/{ID}/revoke")
 async def revoke(request: web.Request) -> web.Response:
-    store, named = (await require_admin(request)).store, request.match_info["id"]
+    gateway, named = await require_admin(request), request.match_info["id"]
+    store = gateway.store
     try:
         keys = await store.accounts.revoke(named)
     except LastAdminKey as error:
         raise ApiError(409, "last_admin_key", str(error), "id") from None
-    if not keys:
+    if not keys and all(user.id != named for user in await store.accounts.users()):
         raise ApiError(404, "key_not_found", "no user or key has this id", "id")
+    await gateway.intake.withdrawals.after_revocation(named)
     return reply(Revoked(keys))
+
+
+@routes.post(f"/v1/admin/users/{ID}/admit")
+async def admit(request: web.Request) -> web.Response:
+    accounts, named = (await require_admin(request)).store.accounts, request.match_info["id"]
+    if not any(user.id == named and user.issuer for user in await accounts.users()):
+        raise ApiError(404, "user_not_found", "no user who signs in through her firm has this id", "id")
+    await accounts.admit(named, change_id(request))
+    return reply(Admitted(named))
 
 
 @routes.delete(f"/v1/admin/sessions/{ID}")

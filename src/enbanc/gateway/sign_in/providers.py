@@ -16,10 +16,13 @@ _Firm = Annotated[str, msgspec.Meta(pattern=r"^\w[\w .&-]{0,99}$")]
 class Provider(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     issuer: str
     client_id: str
+    claims: dict[str, str]
+    """Who may enter: each of these claims must have this value, or be a list that holds it.
+
+    It has no default, so only an operator who writes `{}` admits all whom the provider knows.
+    """
     client_secret: str = ""
     scope: str = "openid profile email"
-    claims: dict[str, str] = {}
-    """Who may enter: each of these claims must have this value, or be a list that holds it."""
     login_within_s: Annotated[int, msgspec.Meta(ge=10, le=900)] = 120
     """The age up to which a login admits whoever brings it first."""
     always_asks: bool = False

@@ -17,7 +17,7 @@ from enbanc.gateway.http.replies import ApiError, reply
 from enbanc.gateway.routes import keys
 from enbanc.gateway.sign_in.oidc import Claims, RelyingParty, not_asked, one_line
 from enbanc.gateway.sign_in.providers import Providers
-from enbanc.store.errors import LoginSpent
+from enbanc.store.errors import LoginSpent, UserRevoked
 
 routes = web.RouteTableDef()
 
@@ -103,6 +103,8 @@ async def finish(request: web.Request) -> web.Response:
         issued = await keys.issue(gateway, user, origin="sign_in", expires_at=expires_at)
     except LoginSpent:
         raise not_asked() from None
+    except UserRevoked:
+        raise ApiError(403, "sign_in_refused", "the operator has closed this service to you") from None
     structlog.get_logger().info("signed in", firm=firm, user=user.id)
     return reply(issued, 201)
 

@@ -1,6 +1,7 @@
 """From a request to the session that it would start. Nothing here writes."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
@@ -28,7 +29,8 @@ from enbanc.gateway.masking.sources import Sources, no_such_answer, no_such_pare
 from enbanc.gateway.starting import overlong
 from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
-from enbanc.store import Store, User
+from enbanc.store import Store, StoreError, User
+from enbanc.store.tables.deleters import Deleters, tag_of
 from enbanc.store.tables.scopes import Change
 
 Finished = tuple[NewSession, Change | None]
@@ -39,7 +41,7 @@ _BEFORE_MASKING = 2
 """The limit is on what the firms read. The real text may be this many times as long, to bound the work."""
 _GIVE_UP_AFTER = 200_000
 """Tokens past the limit."""
-_EXPIRE_EVERY_S = 60.0
+_EXPIRE_EVERY_S = 2.0
 
 
 class Draft(NamedTuple):
@@ -68,11 +70,17 @@ class Drafts:
         self._cache.forget(user)
 
     async def keep_expiring(self) -> NoReturn:
-        """Or an idle gateway would keep a deleted text for ever."""
+        """Drops what is old, and the texts of each user who has had one deleted through any gateway."""
+        deleters = Deleters(self._store.registry)
         while True:
             await asyncio.sleep(_EXPIRE_EVERY_S)
             self.masker.detector.cache.expire()
             self._cache.expire()
+            with contextlib.suppress(StoreError):
+                tags = await deleters.new()
+                for user in self._cache.users() if tags != set() else ():
+                    if tags is None or tag_of(user) in tags:
+                        self._cache.forget(user)
 
     def close(self) -> None:
         self._tokenizing.close()

@@ -67,6 +67,10 @@ class TokenCache:
         with self._lock:
             self._entries.expire()
 
+    def users(self) -> set[str]:
+        with self._lock:
+            return self._entries.users()
+
     def forget(self, user: str) -> None:
         with self._lock:
             self._entries.forget(user)

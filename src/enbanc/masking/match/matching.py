@@ -128,7 +128,7 @@ class Haystack:
                     continue
                 if not term.own and _is_date(text, start, end):
                     continue
-                if self._is_other_words(text[start:end], len(words)):
+                if self._is_other_words(text[start:end], len(words) + shown.count("&")):
                     continue
                 if bare and self._is_there_by_chance(start, end):
                     continue

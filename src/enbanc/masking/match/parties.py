@@ -65,8 +65,8 @@ def _short_forms(text: str, kind: str, ordinary: Ordinary) -> list[str]:
     if kind == "Person" or (kind == "Party" and may_be_person and telling == named):
         parts = [word for word in named if word in telling or word == named[-1]]
         return [word for word in parts if len(word) > 2 or not (ordinary(word) or word in ("Jr", "JR", "II"))]
-    if kind != "Party" or not telling:
-        return []
+    if not telling:  # An ampersand makes a name even of generic words, as in Legal & General Ltd.
+        return [text[: words[-1].end()]] if form and len(named) > 1 and "&" in text[: words[-1].end()] else []
     ends = {words[-1].end(), *(word.end() for word in words[1:2] if word[0] in named)}
     first = words[0][0]
     alone = first in telling and len(first) > 2 and (not ordinary(first) or (form and len(telling) == 1))

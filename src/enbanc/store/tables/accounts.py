@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.people import fold
 from enbanc.store.database import Batch, Database, Row, Statement, rechecked
-from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys
+from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys, UserRevoked
 from enbanc.store.integrity.inventory import (
     Loss,
     in_batch,
@@ -25,7 +25,7 @@ from enbanc.store.integrity.inventory import (
     unseen,
 )
 from enbanc.store.lookups import Lookups
-from enbanc.store.tables.registry import CHANGE
+from enbanc.store.tables.registry import CHANGE, Registry
 
 Origin = Literal["operator", "user", "sign_in"]
 """Who made a key: the operator, its user, or the gateway when she signed in through her firm."""
@@ -33,6 +33,8 @@ Origin = Literal["operator", "user", "sign_in"]
 MOST_OWN_KEYS = 20
 ALWAYS_MASKED = "always masked/"
 """Followed by `user/ID` or `firm/NAME`, it names a document that is not empty while that rule holds."""
+_SHUT_OUT = "shut out/"
+"""Followed by her id, it names a document that is not empty while a user may not sign in."""
 
 _LOCK = "keys"
 """Held to make or revoke a key. So a revocation either stops the key that is being made, or sees it."""
@@ -42,6 +44,9 @@ _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
 _NOT_LISTED_AS_REVOKED = f"""(SELECT i.revoked_at FROM inventory AS i
     WHERE {same("i.id", "keys.id")} AND (i.kind = 'keys') IS TRUE ORDER BY 1 NULLS LAST LIMIT 1) IS NULL"""
 """A revocation may have missed the row: see `missed_writes.py`."""
+_DOCUMENTS = "name TEXT, content {blob}"
+_OR_REPLACE = """ON CONFLICT (name) DO UPDATE SET content = excluded.content
+                 WHERE documents.name || '' = excluded.name"""
 _USER_RULE, _FIRM_RULE = f"{ALWAYS_MASKED}user/", f"{ALWAYS_MASKED}firm/"
 _RULES = """SELECT d.name AS rule FROM documents AS d WHERE d.name {0} AND length(d.content) > 0
     UNION SELECT i.id FROM inventory AS i
@@ -148,7 +153,8 @@ class Accounts:
         """Gives a user one more key, a fresh one by default. A revoked key stays revoked.
 
         `by` is the id of the key that asks, which must be valid still. Raises `KeyRevoked` or `TooManyKeys`.
-        A sign-in's key expires a fixed time after its login, and must be her latest. Raises `LoginSpent`.
+        A sign-in's key expires a fixed time after its login, and must be her latest. Raises `LoginSpent`
+        or `UserRevoked`.
         """
         key, now = key or new_key(), time.time()
         room = Statement(
@@ -170,7 +176,12 @@ class Accounts:
             (user, expires_at, key_id(key)),
             guard=True,
         )
-        if not await self._as(by, *{"user": [room], "sign_in": [unspent]}.get(origin, []), insert):
+        admitted = Statement(
+            f"SELECT 1 WHERE NOT EXISTS ({_RULES.format('= $1')})", (_SHUT_OUT + user,), guard=True
+        )
+        if not await self._as(by, *{"user": [room], "sign_in": [admitted, unspent]}.get(origin, []), insert):
+            if origin == "sign_in" and await Registry(self._database).get(_SHUT_OUT + user):
+                raise UserRevoked("the user was revoked")
             if origin == "sign_in":
                 raise LoginSpent("this login has been used")
             raise TooManyKeys(f"you have made {MOST_OWN_KEYS} keys; revoke one first")
@@ -260,25 +271,31 @@ class Accounts:
         return sorted(name.removeprefix(ALWAYS_MASKED) for (name,) in rows)
 
     async def set_always_masked(self, rule: str, always: bool, change: str) -> None:
-        """For `user/ID`, or `firm/NAME` in every spelling. The change with this id is made once.
+        """For `user/ID`, or `firm/NAME` in every spelling."""
+        alike = [each for each in await self.always_masked() if _rule_key(each) == _rule_key(rule)]
+        await self._set_rules([ALWAYS_MASKED + each for each in alike or [rule]], always, change)
+
+    async def admit(self, user: str, change: str) -> None:
+        """Lets a revoked user sign in again. Her old keys stay revoked."""
+        await self._set_rules([_SHUT_OUT + user], False, change)
+
+    async def _set_rules(self, names: list[str], hold: bool, change: str) -> None:
+        """The change with this id is made once.
 
         It is written only if no setting has changed since it looked, so a late write spares a later rule.
         """
+        rows = [(CHANGE + change, b""), *((name, b"yes" * hold) for name in names)]
         marks = f"FROM documents WHERE name LIKE '{CHANGE}%'"
         look = f"SELECT count(*), count(CASE WHEN name = $1 THEN 1 END) {marks}"
-        save = """INSERT INTO documents (name, content) SELECT name, content FROM {batch} WHERE TRUE
-                  ON CONFLICT (name) DO UPDATE SET content = excluded.content
-                  WHERE documents.name || '' = excluded.name"""
+        save = f"INSERT INTO documents (name, content) SELECT * FROM {{batch}} WHERE TRUE {_OR_REPLACE}"
         while True:
             [(changes, done)] = await self._database.read(look, CHANGE + change)
             if done:
                 return
-            alike = [each for each in await self.always_masked() if _rule_key(each) == _rule_key(rule)]
-            rows = [(CHANGE + change, b""), *((ALWAYS_MASKED + x, b"yes" * always) for x in alike or [rule])]
             await self._database.transact(
                 Statement(f"SELECT 1 WHERE (SELECT count(*) {marks}) = $1", (changes,), guard=True),
-                Statement(save, batch=Batch("name TEXT, content {blob}", rows)),
-                lock="documents",
+                Statement(save, batch=Batch(_DOCUMENTS, rows)),
+                lock=_LOCK,
             )
 
     async def await_writes(self, users: Collection[str]) -> None:
@@ -303,7 +320,15 @@ class Accounts:
         return [Key(row[0], _user(row[6:]), *row[1:6]) for row in rows]
 
     async def revoke(self, key_or_user_id: str) -> int:
-        """Revokes one key, or all of a user's, and says how many the id names. Raises `LastAdminKey`."""
+        """Revokes one key, or all of a user's, and says how many the id names. Raises `LastAdminKey`.
+
+        A user who signs in through her firm can then no longer do so.
+        """
+        shut_out = f"""INSERT INTO documents (name, content) SELECT name, content FROM {{batch}}
+                       WHERE EXISTS (SELECT 1 FROM users WHERE {same("id", "$1")} AND issuer IS NOT NULL
+                           UNION ALL SELECT 1 FROM inventory WHERE {same("id", "$1")} AND issuer IS NOT NULL)
+                       {_OR_REPLACE}"""
+        rows = [(_SHUT_OUT + key_or_user_id, b"yes"), (CHANGE + secrets.token_hex(8), b"")]
         admins = (
             "SELECT 1 FROM keys WHERE user_id IN (SELECT id FROM users WHERE admin) AND revoked_at IS NULL"
         )
@@ -314,6 +339,7 @@ class Accounts:
                 (key_or_user_id,),
                 guard=True,
             ),
+            Statement(shut_out, (key_or_user_id,), Batch(_DOCUMENTS, rows)),
             *revocation(named, key_or_user_id),
             lock=_LOCK,
         )

@@ -9,7 +9,7 @@ from enbanc.domain.session import HOLDER
 from enbanc.store.database import Batch, Database, Statement, rechecked, same
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import unlisting
-from enbanc.store.tables import batch_ids
+from enbanc.store.tables import batch_ids, deleters
 from enbanc.store.tables.batches import Batches
 from enbanc.store.tables.files import Files
 from enbanc.store.tables.sessions import Sessions
@@ -29,6 +29,8 @@ class Erasures:
 
     async def erase(self, file: str) -> None:
         """Deletes a file with all that it holds. A result file holds the sessions of its lines."""
+        for (user,) in await self._database.read(f"SELECT user_id FROM files WHERE {same('id', '$1')}", file):
+            await deleters.note(self._database, user)
         await self._files.delete(file)
         if source := batch_ids.source_of(file):
             await self._erase_results(*source)

@@ -1,0 +1,21 @@
+"""A name with an ampersand, where the text spells that out."""
+
+import pytest
+
+from enbanc.domain.masks import Terms
+from enbanc.masking.match.hiding import Source, hide
+from enbanc.masking.match.parties import ShortForms
+
+
+@pytest.mark.parametrize(("term", "spelt"), [("Legal & General", "Legal and General"), ("B&Q", "B AND Q")])
+def test_it_is_hidden_though_every_word_is_ordinary(term: str, spelt: str) -> None:
+    for found, terms in ({term: "Name"}, Terms()), ({}, Terms((term,))):
+        assert hide([f"Pay {spelt} now"], found, terms, Source(), lambda _: True).texts == [
+            "Pay [Name 1] now"
+        ]
+
+
+def test_a_company_of_generic_words_is_hidden_without_its_legal_form() -> None:
+    found = ShortForms(lambda _: True).added_to([("Legal & General Ltd", "Party")])
+    hidden = hide(["Pay Legal and General now"], found, Terms(), Source(), lambda _: True)
+    assert hidden.texts == ["Pay [Party 1] now"]
