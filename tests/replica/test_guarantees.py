@@ -122,8 +122,8 @@ async def test_a_former_primary_confirms_nothing_until_it_is_rewound(trio: Trio)
         await admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 30000000))")
         admin.terminate()
         trio.signal(old, signal.SIGSTOP)
-        for receiver in receivers:
-            receiver.kill()
+        for standby in standbys:
+            trio.drop_intake(standby)
         roles = await trio.wait_for(lambda roles: {"primary", "standby"} <= set(roles))
         await store.registry.put("confirmed", b"0")
         await trio.stop_intake(roles.index("standby"))

@@ -1,6 +1,6 @@
 """A node whose database has crashed. Stand-ins play the rest of the node."""
 
-from unittest.mock import AsyncMock, MagicMock
+from unittest.mock import AsyncMock, MagicMock, PropertyMock
 
 import pytest
 
@@ -18,13 +18,15 @@ async def test_a_database_that_is_slow_to_open_is_not_stopped_while_a_node_is_aw
 ) -> None:
     """Its vote as a node that has caught up is then the only way to a primary."""
     monkeypatch.setattr(keeper, "_MUTE_S", -1)
-    config, disk = MagicMock(failover_after_s=1.5, node="db:1"), MagicMock(diverged=False, surplus=False)
+    config, disk = MagicMock(failover_after_s=1.5, node="db:1"), MagicMock(surplus=False)
+    disk.wish.is_symlink.return_value = False
+    type(disk).exists = PropertyMock(side_effect=[True, True, False])
     heard = MagicMock(nodes={}, current=lambda: dict.fromkeys(range(peers), MagicMock()))
     heard.members = Members.of(["a", "b", "c"])
     member = Member(config, 2, disk, MagicMock(), heard)
     member.term = Term("recess", in_recess=True)
     monkeypatch.setattr(member, "duty", lambda: "standby")
-    patroni = MagicMock(poll=iter([None, None, 0]).__next__)
+    patroni = MagicMock(poll=lambda: None)
     assert await keeper.Keeper(config, "", disk, member, MagicMock())._watch(patroni) == ending
 
 

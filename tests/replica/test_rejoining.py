@@ -97,8 +97,8 @@ async def test_one_of_only_two_copies_is_not_rewound(trio: Trio) -> None:
         first, second = sorted((first, second), key=roles.__getitem__)
         await outrun(trio, first)
         trio.signal(first, signal.SIGSTOP)
-        since, receiver = len(trio.log(laggard)), trio.program(laggard, "walreceiver")
-        receiver.kill()
+        since = len(trio.log(laggard))
+        trio.drop_intake(laggard)
         await trio.logged(laggard, "enbanc-recess-", since)
         (trio.folder(laggard) / "postgres/pg_wal").chmod(0o500)  # It can vote, but not catch up.
         try:

@@ -111,6 +111,12 @@ class Trio:
 
         await until(stopped)
 
+    def drop_intake(self, index: int) -> None:
+        """Ends a frozen receiver. SIGKILL would crash PostgreSQL, and so end the node's proof."""
+        receiver = self.program(index, "walreceiver")
+        for number in signal.SIGTERM, signal.SIGCONT:
+            processes.send([receiver], number)
+
     def signal(self, index: int, number: int) -> None:
         """To every process of a node."""
         if number == signal.SIGSTOP:

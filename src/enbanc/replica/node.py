@@ -68,11 +68,10 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
                     await stop.wait()
                 finally:
                     stop.set()
-                parked = node.parting()
                 for task in running:
                     task.cancel()
-            if parked:
-                await node.parking.park(parked)
+            if node.parked:
+                await node.parking.park(node.parked)
         except* StoreError as failure:
             raise StoreError(_first_cause(failure)) from None
 
@@ -89,7 +88,10 @@ class Node:
         self.actions: dict[str, Action] = {changes.CHANGE: self._change, changes.FORCE: self._force}
         self.actions |= self.parking.actions
         self._seating = Seating(config, etcd, peers, self.parking)
+        self.parked: Parked | None = None
+        """What to leave behind, once the node has stopped."""
         self._member: Member | None = None
+        self._keeper: Keeper | None = None
         self._serving: Callable[[], Status] | None = None
 
     def status(self, shown: Identity) -> Status:
@@ -100,10 +102,10 @@ class Node:
         status = replace(status, origin=self.membership.origin)
         return replace(status, founders=self._seating.status.founders, stray_seats=len(self._seating.strays))
 
-    def parting(self) -> Parked | None:
-        """What to leave behind on stopping, if the others could not seat this node again."""
-        lsn, holder = self._member.proven_to if self._member else None, self._seating.dependant()
-        return Parked(self._config.node, holder, lsn) if holder and lsn is not None else None
+    async def _part(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._keeper and (holder := self._seating.holder()) and (lsn := await self._keeper.retire()):
+                self.parked = Parked(self._config.node, holder, lsn)
 
     async def _change(self, _: Identity, body: bytes) -> bool:
         check_nodes(wanted := msgspec.json.decode(body, type=list[str]))
@@ -127,7 +129,9 @@ class Node:
             except* (Estranged, ProgramFailed, OSError) as failure:
                 log.warning("starting afresh", reason=_first_cause(failure))
             finally:
-                self._member = self._serving = None
+                if stop.is_set() and not self._disk.swapped:
+                    await self._part()
+                self._member = self._keeper = self._serving = None
                 self._seating = Seating(self._config, self._etcd, self._peers, self.parking)
                 await self._disk.shut_down()
             await asyncio.sleep(began + 1 - time.monotonic())
@@ -160,6 +164,7 @@ class Node:
         member.resumed_at = self._seating.resumed_at
         offsite = self._config.offsite
         keeper = Keeper(self._config, self._bind, self._disk, member, lambda: self._seating.process)
+        self._keeper = keeper
         archiver = Archiver(self._config, self._disk, member, self._peers)
         repairer = Repairer(self._config, self._disk, member, archiver)
         shipper = Shipper(self._config, offsite, self._disk, member, archiver) if offsite else None

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 
 import structlog
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from enbanc.replica.election import rules as election
 from enbanc.replica.election.etcd import Etcd, EtcdError, TermRecord
 from enbanc.replica.election.members import Members
 from enbanc.replica.election.rules import EMPTY, Position, Term, Vote
+from enbanc.replica.election.timelines import format_lsn
 from enbanc.replica.election.witnesses import Witnesses
 from enbanc.replica.health import fitness
 from enbanc.replica.health.losses import Losses
@@ -22,7 +23,7 @@ from enbanc.replica.integrity.verification import Verification
 from enbanc.replica.postgres import relay
 from enbanc.replica.postgres.disk import Disk, Lineage
 from enbanc.replica.postgres.probe import Probe, Reading
-from enbanc.replica.postgres.settings import Duty
+from enbanc.replica.postgres.settings import Duty, slot
 
 _PROMOTION_S = 30.0
 _ESTRANGED_S = 10.0
@@ -48,7 +49,12 @@ class Member:
         self.index = index
         self.witnesses = Witnesses(index, peers)
         self.resumed_at: int | None = None
-        """If the node has resumed from parking, how far its log must reach for its vote to be proven."""
+        """If known, a place beyond which no earlier PostgreSQL of this node has confirmed anything.
+        A vote is proven if replay has got that far."""
+        self.astray = False
+        """Whether PostgreSQL aims for a timeline that it never entered. It must start afresh to vote."""
+        self.broken_log = ""
+        """What is wrong, if replay has ended short of what the disk once had. The keeper acts on both."""
         self.term: Term | None = None
         self.reading: Reading | None = None
         self.empty = False
@@ -78,7 +84,10 @@ class Member:
         self._pulse = Pulse(disk.pulse, config.failover_after_s, self._logged)
         self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
         self._proven = False
+        self._distrusts = 0
+        """What was read of PostgreSQL counts only if this has not changed meanwhile."""
         self._target: Position | None = None
+        self._torn_to = 0
         self._vote: Vote | None = None
         self._won = ""
         self._promoting_until = 0.0
@@ -128,10 +137,11 @@ class Member:
         running = self._etcd.hosts()
         return self.patronis_host if self.patronis_host in running or not running else running[0]
 
-    @property
-    def proven_to(self) -> int | None:
-        """A place that its log has reached, if it is known to have all that it ever confirmed."""
-        return self.reading.lsn if self._proven and self.reading else self.resumed_at
+    async def retire(self, stop_confirming: Callable[[], Awaitable[int]]) -> int | None:
+        """Ends the proof, as PostgreSQL is about to end. Returns the next one's `resumed_at`."""
+        earlier, led = 0 if self._proven else self.resumed_at, self.released_in
+        self.distrust_disk()
+        return max(earlier, await stop_confirming()) if led and earlier is not None else earlier
 
     @property
     def source(self) -> str | None:
@@ -250,6 +260,8 @@ class Member:
     def distrust_disk(self) -> None:
         self._proven, self._target, self._vote, self._won = False, None, None, ""
         self.released_in = self.reading = self.resumed_at = None
+        self.astray, self.broken_log = False, ""
+        self._distrusts += 1
         self._disk.permit.unlink(missing_ok=True)
 
     async def run(self) -> None:
@@ -260,6 +272,7 @@ class Member:
                 self._follow_terms,
                 self._qualify,
                 self._admit,
+                self._keep_slot,
                 self._excuse,
                 self._relay,
             ):
@@ -270,7 +283,10 @@ class Member:
     async def _observe(self) -> None:
         with contextlib.closing(self._probe(self._config.node)) as probe:
             while True:
-                self.reading = await probe.read()
+                distrusts, reading = self._distrusts, await probe.read()
+                self.reading = reading if distrusts == self._distrusts else None
+                if self.reading and (self.reading.primary or self.reading.streaming):
+                    self._disk.flushed = self.reading.flushed
                 if self.reading and self._role() == "standby":
                     self._disk.followed = self.reading.position
                 self.bad_editions.update(*(peer.bad_editions for peer in self._peers.current().values()))
@@ -324,6 +340,7 @@ class Member:
             index, own = self.index, self._vote.position.timeline
             reign = Term(f"{term.id}+{index}", False, index, term.number)
             self._disk.skip_timelines(own, term.number)
+            self._torn_to = max(vote.received for n, vote in self._ballots().items() if vote and n in winners)
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
             await self._etcd.begin(reign, record)
@@ -344,7 +361,35 @@ class Member:
 
     async def _admit(self) -> None:
         with contextlib.closing(self._probe(self._config.node)) as probe:
-            await self.witnesses.admit(probe, lambda: self.reading)
+            await self.witnesses.admit(probe, lambda: self.reading, lambda: self.released_in is not None)
+
+    async def _keep_slot(self) -> None:
+        """Makes this node's slot at each primary, without which its PostgreSQL takes no log."""
+        while True:
+            term = self.term
+            if term and term.primary is not None and (primary := self._peers.nodes.get(term.primary)):
+                with contextlib.closing(self._probe(primary)) as probe:
+                    await self.during(term, self._make_slot(probe))
+            await asyncio.sleep(POLL_S / 4)
+
+    async def _make_slot(self, probe: Probe) -> None:
+        while True:
+            if not (self.reading and self.reading.streaming):
+                await probe.make_slot(slot(self._name))
+            await asyncio.sleep(POLL_S)
+
+    async def during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
+        """Whether it finished. It is given up if the term ends."""
+        task = asyncio.create_task(work)
+        try:
+            while not task.done() and self.term == term:
+                await asyncio.wait([task], timeout=POLL_S)
+            if finished := task.done():
+                task.result()
+            return finished
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
 
     async def _relay(self) -> None:
         """Takes the log through a relay while the disk is slow. A restart may have left an offer."""
@@ -430,14 +475,30 @@ class Member:
             proven = [node for node, peer in self._peers.current().items() if peer.proven]
             if self.members.quorum(proven) and self._yields_to(proven):
                 return  # those can decide, and this node's log, perhaps the longest, would win
-            if found := await probe.final_position(recess.id, unled=self.released_in == recess):
-                sure = self._proven or (self.resumed_at is not None and found[1].lsn >= self.resumed_at)
-                self._vote = Vote(recess.id, found[1], sure, found[0], members=self.members.version)
-                log.info("voted", timeline=found[1].timeline, lsn=found[1].lsn, proven=sure)
+            await self._vote_with_log(recess, probe)
         elif election.rival_databases(recess, self._ballots(), self.members):
             await self._implore(RIVALS)
         elif self.verification.lacking and time.monotonic() - self._term_began_at > _COMPARING_S:
             await self._implore(fitness.unverified(self.index))
+
+    async def _vote_with_log(self, recess: Term, probe: Probe) -> None:
+        """A vote names the log that a fresh recovery would replay, since a promotion begins there."""
+        distrusts, fresh, timelines = self._distrusts, self.released_in == recess, self._disk.timelines
+        if not (end := await probe.final_position(recess.id, unled=fresh)):
+            return
+        (timeline, lsn), flushed = end.replayed, max(end.received, self._disk.flushed)
+        lagging = lsn < max(flushed, self.resumed_at or 0) and await self._disk.has_record(lsn)
+        if lagging or distrusts != self._distrusts:
+            return
+        if not timelines.accounts_for(lsn, flushed):
+            self.broken_log = f"its log reached {format_lsn(flushed)}, and is unreadable at {format_lsn(lsn)}"
+        elif not fresh and timelines.aims_beyond(timeline):
+            self.astray = True
+        else:
+            resumed = self.resumed_at is not None and timelines.accounts_for(lsn, self.resumed_at)
+            vote = Vote(recess.id, end.replayed, self._proven or resumed, end.system)
+            self._vote = replace(vote, members=self.members.version, received=end.received)
+            log.info("voted", timeline=timeline, lsn=lsn, proven=vote.proven)
 
     async def _implore(self, advice: str) -> None:
         """Says what only the operator can mend, and waits for 5 s or the next term."""
@@ -448,7 +509,7 @@ class Member:
 
     @property
     def _fit_to_vote(self) -> bool:
-        return self.inspected and not (self.damaged or self._disk.surplus)
+        return bool(self.released_in and self.inspected and not (self.damaged or self._disk.surplus))
 
     async def _cover_torn_record(self, probe: Probe) -> None:
         """A log may end in part of a record, as when its disk filled, and promotion drops that part.
@@ -456,10 +517,10 @@ class Member:
         A standby that has the part asks for the log from its end, and is refused until the log is that long.
         A vote leaves the part out if it was cast before PostgreSQL first tried to follow somebody.
         """
-        reading, vote = self.reading, self._vote
-        if not (reading and reading.primary and vote):
+        reading = self.reading
+        if not (reading and reading.primary and self._vote):
             return
-        if (lacking := max(vote.position.lsn, reading.received) - reading.lsn) >= 0:
+        if (lacking := max(self._torn_to, reading.received) - reading.lsn) >= 0:
             await probe.pad_log(lacking)
 
     async def _prove(self) -> None:
@@ -470,7 +531,9 @@ class Member:
         if not self._fit_to_vote:
             return
         if self._target is None and (primary := self.source) and self.streams_from_primary():
-            term, theirs = self.term, await self._read(primary)
+            term, distrusts, theirs = self.term, self._distrusts, await self._read(primary)
+            if distrusts != self._distrusts:
+                return
             learner = self.index not in self.members.electorate
             admitted = theirs and (learner or f'"{self._name}"' in theirs.witnesses)
             if theirs and theirs.primary and admitted and term == self.term and self._up_to_date:

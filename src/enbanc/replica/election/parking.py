@@ -1,4 +1,4 @@
-"""Lets a node that the majority cannot spare be restarted as if it had only paused.
+"""Lets a node that is stopped cleanly be restarted as if it had only paused.
 
 Any other start is distrusted, since the disk may be an old one. Here the node leaves etcd's files and a
 random token on its disk, and the token with one other node, which honours it once. So only the disk that
@@ -31,7 +31,7 @@ class Parked(msgspec.Struct, frozen=True):
     node: str
     holder: str
     lsn: int
-    """Its log reached at least so far."""
+    """It has confirmed nothing beyond this place in its log."""
     token: str = msgspec.field(default_factory=secrets.token_hex)
 
 

@@ -51,6 +51,7 @@ class Promise(NamedTuple):
 class Vote(msgspec.Struct, frozen=True):
     recess: str
     position: Position
+    """The end of what it has replayed."""
     proven: bool
     """Whether the node has caught up with a primary since it started. If not, its disk may be an old one."""
     system: str = ""
@@ -63,6 +64,8 @@ class Vote(msgspec.Struct, frozen=True):
     """If it is damaged, how far it had replayed a primary's log. That primary's disk had as much."""
     members: Version = CONFIGURED
     """Of the members on its disk. Nobody who knows only earlier ones may count the votes."""
+    received: int = 0
+    """It may have part of one more record, up to here."""
 
 
 Ballots = Mapping[int, Vote | None]

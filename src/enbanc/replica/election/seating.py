@@ -49,14 +49,11 @@ class Seating:
     def strays(self) -> set[str]:
         return self._seats.difference(self._peers.members.nodes.values())
 
-    def dependant(self) -> str | None:
-        """Another node with a seat, if those have a majority only together with this one."""
-        running = self._seats.intersection(self._running())
-        return (
-            min(running)
-            if running and not self._etcd.hosts and len(running) == len(self._seats) // 2
-            else None
-        )
+    def holder(self) -> str | None:
+        """The node with a seat that is likeliest to keep it until this one is back."""
+        heard = {self._peers.nodes[index]: peer for index, peer in self._peers.current().items()}
+        running = set() if self._etcd.hosts else self._seats.intersection(self._running()) & heard.keys()
+        return max(running, key=lambda n: (heard[n].disk == "sound", heard[n].proven, n), default=None)
 
     async def index(self, moving: Callable[[], object]) -> int:
         """Waits until this node is a member."""

@@ -4,16 +4,18 @@ A recess names the number that its winner will use, and a node votes only once i
 number to that recess alone. Any later electorate includes a disk that remembers the promise.
 """
 
+import functools
 import re
 from pathlib import Path
 from typing import NamedTuple
 
 from enbanc.files import sync_folder
+from enbanc.replica.election import records
 from enbanc.replica.election.rules import Promise, Term
 
-SEGMENT = 1 << 24
-"""Bytes in a file of log."""
+SEGMENT = records.SEGMENT
 _PREFIX = "promised-"
+_FORK = re.compile(r"^(\d+)\t([0-9A-F]+/[0-9A-F]+)", re.MULTILINE)
 
 
 class History(NamedTuple):
@@ -56,15 +58,34 @@ class Timelines:
         return [path for n in range(own + 1, number) if not (path := self.history_file(n)).exists()]
 
     def forget_unentered(self, checkpointed: int) -> None:
-        """Removes the histories of timelines on which this log has nothing. A standby fetches them again.
+        """Removes the timelines on which this log has nothing. A standby fetches them again.
 
         PostgreSQL aims for the newest, and refuses to start if that branched off before the log's end.
+        Its first file begins with a copy of the parent's, which it hides even while it is half fetched.
         """
-        logged = {timeline for timeline, _ in self._files()} & set(self._known())
-        own = max([checkpointed, *(n for n in logged if self.history_file(n).stat().st_size)])
+        own = max([checkpointed, *(n for n in self._known() if n > checkpointed and self._entered(n))])
         for number in self._known():
             if number > own:
+                for file in self._log.glob(f"{number:08X}{'[0-9A-F]' * 16}"):
+                    file.unlink()
                 self.history_file(number).unlink()
+
+    def aims_beyond(self, timeline: int) -> bool:
+        """Whether PostgreSQL has fetched the history of a later one."""
+        return any(n > timeline and self.history_file(n).stat().st_size for n in self._known())
+
+    def accounts_for(self, replayed: int, lsn: int) -> bool:
+        """Whether a replay that ends there has met every commit before `lsn`."""
+        return replayed >= lsn or records.torn(functools.cache(self.newest_file), replayed, lsn)
+
+    def newest_file(self, number: int) -> Path:
+        """Of the files with this number, PostgreSQL reads the latest timeline's."""
+        timeline = max((on for on, each in self._files() if each == number), default=1)
+        return self._log / file_name(timeline, number * SEGMENT)
+
+    def room(self) -> int:
+        """The end of the last file, beyond which no log can have been written."""
+        return SEGMENT * (1 + max((number for _, number in self._files()), default=0))
 
     def unbroken(self, first_file: str, timeline: int) -> bool:
         """Whether every file of log is here, from this one to the last on the timeline."""
@@ -88,6 +109,14 @@ class Timelines:
     def history_file(self, number: int) -> Path:
         return self._log / f"{number:08X}.history"
 
+    def _entered(self, timeline: int) -> bool:
+        numbers = [number for on, number in self._files() if on == timeline]
+        if not (numbers and self.history_file(timeline).stat().st_size):
+            return False
+        fork = max(forks(self._log, timeline).values(), default=0)
+        places = (max(fork, number * SEGMENT) for number in numbers if number >= fork // SEGMENT)
+        return any(records.begins(self._log / file_name(timeline, place), place) for place in places)
+
     def _files(self) -> set[tuple[int, int]]:
         return {parse_name(path.name) for path in self._log.glob("[0-9A-F]" * 24)}
 
@@ -102,8 +131,8 @@ class Timelines:
 
 def forks(log: Path, timeline: int) -> dict[int, int]:
     """Where each earlier timeline in this one's history ends."""
-    text = (log / f"{timeline:08X}.history").read_text() if timeline > 1 else ""
-    return {int(parent): parse_lsn(end) for parent, end in re.findall(r"^(\d+)\t(\S+)", text, re.MULTILINE)}
+    text = (log / f"{timeline:08X}.history").read_text(errors="replace") if timeline > 1 else ""
+    return {int(parent): parse_lsn(end) for parent, end in _FORK.findall(text)}
 
 
 def file_name(timeline: int, lsn: int) -> str:

@@ -25,7 +25,9 @@ class Witnesses:
         self._peers = peers
         self._admitted: dict[int, str] = {}
 
-    async def admit(self, probe: Probe, latest: Callable[[], Reading | None]) -> NoReturn:
+    async def admit(
+        self, probe: Probe, latest: Callable[[], Reading | None], serving: Callable[[], bool]
+    ) -> NoReturn:
         """As primary, admits only those that have been seen on its timeline. As standby, admits none.
 
         PostgreSQL believes whatever position a standby reports, even one on a branch that was abandoned.
@@ -33,13 +35,13 @@ class Witnesses:
         """
         timeline = 0
         while True:
-            if (reading := latest()) and reading.primary:
+            if (reading := latest()) and reading.primary and serving():
                 if reading.timeline != timeline:
                     self._admitted, self.mark, timeline = {}, None, reading.timeline
                 version, setting = self._peers.members.version, self._setting(timeline)
                 if reading.witnesses != setting or not (self.mark and self.mark.members == version):
                     now = await probe.read()
-                    if now and now.primary and now.timeline == timeline:
+                    if now and now.primary and now.timeline == timeline and serving():
                         if reading.witnesses == now.witnesses == setting:
                             self.mark = Mark(version, now.position)
                         else:

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from enbanc.files import sync_folder, write_private
 from enbanc.replica.election.rules import EMPTY, Position
-from enbanc.replica.election.timelines import Timelines, parse_lsn
+from enbanc.replica.election.timelines import SEGMENT, Timelines, format_lsn, parse_lsn
 from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres import savepoints
 from enbanc.replica.postgres.installed import postgres_for
@@ -26,6 +26,7 @@ from enbanc.replica.postgres.startup import IdleClock
 from enbanc.wire import address
 
 MEMBERS = "members.json"
+STOP_S = 3
 _POLL_S = 0.1
 _OUT_OF_LOG_S = 5.0
 """How long a standby's recovery may be idle before it is taken to need a primary's log."""
@@ -73,11 +74,12 @@ class Disk:
         self.revoked_pem = self.run / "crl.pem"
         self.revoked_der = self.run / "crl.der"
         """The same list for etcd, which since 3.6 reads no PEM."""
-        self.rewind_request = self.run / "pg_rewind"
-        """Patroni's pg_rewind, which only says that the log has diverged."""
         self.pulse = self.run / "pulse"
         self.permit = scratch / "permit"
         """Patroni must remove this file to promote, and only winning an election creates it."""
+        self.first_start = scratch / "first-start"
+        """Patroni must remove this file to start PostgreSQL. It is for one that cannot open by itself."""
+        self.wish = scratch / "wish"
         self.set_aside = folder / "postgres.damaged"
         """The last database that was found damaged. Nothing reads it again."""
         self.members = folder / MEMBERS
@@ -87,7 +89,6 @@ class Disk:
         self._rewinding = folder / "rewinding"
         self._surplus = folder / "surplus"
         self._held = folder / "held"
-        self._diverged = scratch / "diverged"
         self._lock = folder / "lock"
         self.run.mkdir(parents=True, exist_ok=True)
         folder.chmod(0o700)
@@ -97,6 +98,8 @@ class Disk:
         """Whether the database has been given up. It counts again once it is a copy of the primary's."""
         self.followed = max(self._kept_places().values(), default=EMPTY)
         """How far it had last replayed as a standby. What it had received may end in part of a record."""
+        self.flushed = 0
+        """How far its log was last seen to be on the disk. A replay that ends earlier has met damage."""
         self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
 
@@ -135,10 +138,6 @@ class Disk:
         held = self._held.exists() or self.set_aside.exists() or any(self.data.glob("*"))
         return held and not (self.whole or self.surplus)
 
-    @property
-    def diverged(self) -> bool:
-        return self._diverged.exists()
-
     def prepare(self, identity: Path) -> None:
         shutil.rmtree(self.run, ignore_errors=True)
         if self._complete.exists() and not self.data.exists():
@@ -154,8 +153,6 @@ class Disk:
         for name in "ca.pem", "cert.pem", "key.pem":
             Path(shutil.copyfile(identity / name, self.identity / name)).chmod(0o600)
         self.write_revocations((identity / "crl.pem").read_bytes())
-        request = f'[ "$1" = --help ] && exit\ntouch {shlex.quote(str(self._diverged))}; exec sleep 60'
-        self.write(self.rewind_request, f"#!/bin/sh\n{request}\n").chmod(0o700)
         self.programs.hand_over(self.run.parent)
 
     def write_revocations(self, pem: bytes) -> None:
@@ -194,6 +191,8 @@ class Disk:
         """
         self.data.chmod(0o700)
         (self.data / "postmaster.pid").unlink(missing_ok=True)
+        for slot in self.data.glob("pg_replslot/*"):
+            await asyncio.to_thread(shutil.rmtree, slot, ignore_errors=True)
         await self.forget_unentered_timelines()
         control = await self._control()
         await self.programs.run("touch", self.data / "standby.signal")
@@ -208,6 +207,7 @@ class Disk:
             while not starting.done():
                 if not was_primary and await clock.read() > _OUT_OF_LOG_S and self._has_postmaster:
                     await self._stop_postgres()  # Patroni starts it again, and has it follow the primary.
+                    self.first_start.touch()
                     return
                 await asyncio.wait([starting], timeout=_POLL_S)
             starting.result()
@@ -268,18 +268,30 @@ class Disk:
             return str(error)
         return ""
 
-    async def shut_down(self, *, sparing: Process | None = None) -> None:
-        """Ends every program. Patroni goes first, or it would start PostgreSQL again."""
+    async def has_record(self, lsn: int) -> bool:
+        """Whether a whole and sound record of log begins here."""
+        first = self.timelines.newest_file(lsn // SEGMENT)
+        last = max(first.parent.glob(first.name[:8] + "?" * 16), default=first)
+        try:
+            await self._postgres("pg_waldump", "-n1", "-s", format_lsn(lsn), first, last)
+        except ProgramFailed:
+            return False
+        return True
+
+    async def shut_down(self, *, sparing: Process | None = None, patience_s: int = STOP_S) -> None:
+        """Ends every program. PostgreSQL gets `patience_s` in which to stop cleanly."""
         self.programs.kill_started(sparing=sparing)
         if not self.swapped:  # another disk's file of process ids may name anybody
-            await self._stop_postgres()
+            await self._stop_postgres(patience_s)
         await self.programs.kill_all(sparing=sparing)
-        self._diverged.unlink(missing_ok=True)
+        for spent in self.first_start, self.wish:
+            spent.unlink(missing_ok=True)
 
-    async def _stop_postgres(self) -> None:
-        for mode in "fast", "immediate":
+    async def _stop_postgres(self, patience_s: int = STOP_S) -> None:
+        for mode, seconds in ("fast", patience_s), ("immediate", STOP_S):
             with contextlib.suppress(ProgramFailed, OSError):
-                await self._postgres("pg_ctl", "stop", "-D", self.data, "-m", mode, "-t", "3")
+                if seconds:
+                    await self._postgres("pg_ctl", "stop", "-D", self.data, "-m", mode, "-t", str(seconds))
 
     async def create(self) -> None:
         script = self.write("create.sql", "CREATE ROLE enbanc LOGIN\nCREATE DATABASE enbanc OWNER enbanc\n")
@@ -330,6 +342,7 @@ class Disk:
 
     def give_up(self) -> None:
         """Only after this may the database be changed in place, or removed."""
+        self.flushed = 0
         try:
             self._mark(self._surplus, present=True)
         finally:
@@ -394,6 +407,7 @@ class Disk:
         await self.programs.run("xargs", "-0", "-a", listing, f"-P{_FLUSHERS}", "-n16", "sync")
 
     def _install(self) -> None:
+        self.flushed = 0
         self._complete.rename(self.data)
         sync_folder(self.data.parent)
         for outdated in self._rewinding, *self._kept_places():

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
@@ -10,12 +10,11 @@ import structlog
 
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import RIVALS, Member
-from enbanc.replica.election.rules import Term
 from enbanc.replica.health.status import POLL_S
 from enbanc.replica.integrity import damage, pages
 from enbanc.replica.integrity.inspector import Inspector
 from enbanc.replica.postgres import patroni
-from enbanc.replica.postgres.disk import BadSource, Disk
+from enbanc.replica.postgres.disk import STOP_S, BadSource, Disk
 from enbanc.replica.postgres.probe import Probe
 from enbanc.replica.postgres.programs import Process, ProgramFailed
 from enbanc.replica.postgres.settings import Settings
@@ -27,6 +26,8 @@ _STUCK_S = 20.0
 _STARTING_S = 300.0
 _MUTE_S = 10.0
 """How long the database may keep an election waiting before it is examined."""
+_PATIENCE_S = {"immediate": 0, "rewind": 60}
+"""For a clean stop, by Patroni's wish. It would lengthen a former primary's log, and a rewind needs it."""
 _NO_ROOM = "No space left on device", "Disk quota exceeded"
 
 _Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
@@ -38,7 +39,9 @@ async def recover(config: StoreConfig, index: int, bind: str, disk: Disk) -> Pro
     """Starts the database as a standby that follows nobody. Returns a Patroni that waits to be released."""
     process = patroni.load(index, disk)
     Settings(config, bind, disk).reset()
-    if not disk.surplus:  # one that has just been rewound cannot open without the primary
+    if disk.surplus:  # one that has just been rewound cannot open without the primary
+        disk.first_start.touch()
+    else:
         await disk.start_as_standby(config.node)
     return process
 
@@ -57,6 +60,7 @@ class Keeper:
         self._examined_in = ""
         """The recess for which the database was last examined. Once for each is enough."""
         self._inspector = Inspector(config, disk, member)
+        self._patroni: Process | None = None
         self._copied = False
         """Whether the database is a copy that has not started yet."""
 
@@ -78,7 +82,10 @@ class Keeper:
                 if ending in ("failed", "mute"):
                     await self._examine(to_the_end=ending == "mute" and self._inspector.undecided)
                 if not self._member.damaged:
+                    edition = self._disk.edition
                     rewound = await self._mend(ending)
+                    if self._disk.surplus or self._disk.edition != edition:
+                        self._member.distrust_disk()
             except (ProgramFailed, OSError) as error:
                 log.error("the database is not running", reason=str(error))
                 await self._stop()
@@ -97,7 +104,7 @@ class Keeper:
             self._disk.give_up()
             if (primary := self._member.source) and self._member.term == term:
                 log.info("rewinding the database", source=primary)
-                return await self._during(term, self._disk.rewind(primary, self._vet))
+                return await self._member.during(term, self._disk.rewind(primary, self._vet))
         elif ending in ("diverged", "useless"):
             await self._copy()
         elif ending == "failed":
@@ -176,7 +183,7 @@ class Keeper:
         self.copying = True
         try:
             copy = self._copy_sound_pages(primary, keep=member.damaged or sharing == "ahead")
-            if await self._during(term, copy):
+            if await member.during(term, copy):
                 member.damaged, self._copied = False, True
         except ProgramFailed as error:
             if not (any(words in str(error) for words in _NO_ROOM) and await self._dispensable()):
@@ -219,36 +226,48 @@ class Keeper:
         except LOST as error:
             raise ProgramFailed(f"the copy could not be checked: {error}") from error
 
-    async def _during(self, term: Term | None, work: Coroutine[None, None, None]) -> bool:
-        """Whether it finished. It is given up if the primary's term ends."""
-        task = asyncio.create_task(work)
-        try:
-            while not task.done() and self._member.term == term:
-                await asyncio.wait([task], timeout=POLL_S)
-            if finished := task.done():
-                task.result()
-            return finished
-        finally:
-            task.cancel()
-            await asyncio.wait([task])
-
     async def _serve(self, recovery: Awaitable[Process]) -> _Ending:
-        """Runs Patroni until it ends, or this copy proves useless or suspect."""
-        self._settings = Settings(self._config, self._bind, self._disk)
+        """Runs the database until this copy proves useless or suspect."""
         try:
-            process = await recovery
+            process = await self._open(recovery)
+            self._copied, self._inspector.cut_short = False, 0
+            ending = await self._watch(process)
         except ProgramFailed as error:
             log.error("the database does not recover", reason=str(error))
             await self._stop()
             return "failed"
-        self._copied, self._inspector.cut_short = False, 0
+        await self._close()
+        return ending
+
+    async def _open(self, recovery: Awaitable[Process]) -> Process:
+        self._settings = Settings(self._config, self._bind, self._disk)
+        self._patroni = process = await recovery
         while not self._member.term or self._member.term.primary == self._member.index:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
         self._release()
         self._member.released_in = self._member.term
-        ending = await self._watch(process)
+        return process
+
+    async def _close(self, patience_s: int = STOP_S) -> None:
+        resumed_at = await self.retire()
+        await self._stop(patience_s)
+        self._member.resumed_at = resumed_at
+
+    async def retire(self) -> int | None:
+        """Proof ends with the PostgreSQL that earned it. Returns how far a replay must get to renew it."""
+        resumed_at = await self._member.retire(self._stop_confirming)
+        return None if self._member.damaged or not self._disk.whole else resumed_at
+
+    async def _stop_confirming(self) -> int:
+        """One that has crashed cannot say where its log ended, and a bad block looks just like the end."""
+        if self._patroni:
+            self._patroni.kill()
+        self._settings.reset()
+        with contextlib.closing(Probe(self._config.node, self._disk, STOP_S)) as probe:
+            if (end := await probe.stop_confirming()) is not None:
+                return end
         await self._stop()
-        return ending
+        return max(self._disk.timelines.room(), self._disk.flushed)
 
     def _release(self) -> None:
         host = self._member.patronis_host = self._member.host
@@ -257,12 +276,22 @@ class Keeper:
     async def _watch(self, process: Process) -> _Ending:
         moved_at, lsn, began_in = 0.0, 0, self._member.term
         excused_at, clock = moved_at, IdleClock(self._disk.data)
-        while process.poll() is None and self._disk.exists and not self._member.damaged:
-            if self._disk.diverged:
-                return "diverged"
+        while self._disk.exists and not self._member.damaged:
+            if self._member.broken_log:
+                self._condemn(self._member.broken_log)
+                break
+            if (wish := patroni.wish(self._disk)) or process.poll() is not None or self._member.astray:
+                await self._close(_PATIENCE_S.get(wish, STOP_S))
+                if wish == "rewind":
+                    return "diverged"
+                if self._disk.surplus:
+                    break
+                log.warning("restarting the database as a standby")
+                process = await self._open(recover(self._config, self._member.index, self._bind, self._disk))
+                clock.skip()
             if self._member.reading and self._member.patronis_host != self._member.host:
                 process.kill()  # It reads etcd's address only as it starts. PostgreSQL runs on.
-                process = patroni.load(self._member.index, self._disk)
+                self._patroni = process = patroni.load(self._member.index, self._disk)
                 self._release()
             if self._member.may_shed_flaw():
                 log.warning("the database has a bad page, and is replaced")
@@ -289,7 +318,6 @@ class Keeper:
                 return "useless"
             await self._tune()
             await asyncio.sleep(POLL_S)
-        log.warning("restarting Patroni")
         return "restart"
 
     async def _tune(self) -> None:
@@ -300,7 +328,7 @@ class Keeper:
             with contextlib.closing(probe):
                 await probe.reload()
 
-    async def _stop(self) -> None:
+    async def _stop(self, patience_s: int = STOP_S) -> None:
         self._member.distrust_disk()
-        await self._disk.shut_down(sparing=self._etcd())
+        await self._disk.shut_down(sparing=self._etcd(), patience_s=patience_s)
         self._member.distrust_disk()  # it may have been read once more as it stopped

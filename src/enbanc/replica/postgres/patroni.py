@@ -1,4 +1,4 @@
-"""Patroni's configuration. It starts, promotes and demotes PostgreSQL, but never elects or rewinds."""
+"""Patroni's configuration. It promotes PostgreSQL and says whom to follow, but never elects or recovers."""
 
 import json
 import shlex
@@ -8,7 +8,7 @@ from enbanc.replica.config import Port, StoreConfig, endpoint, member_name
 from enbanc.replica.postgres import relay
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.programs import Process
-from enbanc.replica.postgres.settings import SCOPE, SHARED
+from enbanc.replica.postgres.settings import SCOPE, SHARED, slot
 from enbanc.wire.identity.certificates import Root
 
 _NAMESPACE = "/enbanc"
@@ -18,12 +18,16 @@ RECESS = "recess"
 _SETTINGS = "patroni.yaml"
 # Patroni has no setting for these. Only an election may write the leader key, but a deposed primary would
 # take a vacant one, either outright or in tying it to its lease. A standby confirms under its disk's name.
+# Where Patroni would stop, recover or rewind PostgreSQL, it leaves that to the keeper. Only if the keeper is
+# frozen does it still stop a primary.
 _LAUNCH = """
 import logging, os, sys, time
 from unittest.mock import ANY, patch
 import patroni.__main__, patroni.api, patroni.config, patroni.ha, patroni.validator
 from patroni.dcs.etcd3 import Etcd3
+from patroni.postgresql import Postgresql
 from patroni.postgresql.config import ConfigHandler
+from patroni.postgresql.rewind import Rewind
 renew, link, name = Etcd3._update_leader, ConfigHandler.primary_conninfo_params, os.environ["WITNESS"]
 patch.multiple(
     Etcd3,
@@ -32,7 +36,44 @@ patch.multiple(
     _update_leader=lambda self, leader: renew(self, leader._replace(session=ANY)),
 ).start()
 logging.getLogger(Etcd3.__module__).addFilter(lambda said: "not owner of the lease" not in str(said.msg))
-ConfigHandler.primary_conninfo_params = lambda *a: (found := link(*a)) and {**found, "application_name": name}
+recovery, start, recover = ConfigHandler.build_recovery_params, Postgresql.start, patroni.ha.Ha.recover
+first_start, stop = os.environ["FIRST_START"], Postgresql.stop
+def resign(wish, then=int):
+    try:
+        os.symlink(wish, os.environ["WISH"])
+        time.sleep(2)
+        then()
+    finally:
+        os._exit(0)
+def through_slot(*a):
+    if "primary_conninfo" in (found := recovery(*a)):
+        found["primary_slot_name"] = os.environ["SLOT"]
+    return found
+def start_once(*a, **k):
+    try:
+        os.remove(first_start)
+    except OSError:
+        os._exit(0)
+    return start(*a, **k)
+patch.multiple(
+    ConfigHandler,
+    primary_conninfo_params=lambda *a: (found := link(*a)) and dict(found, application_name=name),
+    build_recovery_params=through_slot,
+).start()
+patch.multiple(
+    Postgresql,
+    start=start_once,
+    stop=lambda self, mode="fast", *a, **k: resign(mode, lambda: stop(self, mode, *a, **k)),
+).start()
+patch.multiple(
+    Rewind, execute=lambda self, leader: leader.checkpoint_after_promote is not False and resign("rewind")
+).start()
+patch.multiple(
+    patroni.ha.Ha,
+    recover=lambda self: recover(self) if os.path.exists(first_start) else os._exit(0),
+    _handle_crash_recovery=lambda self: None,
+    _sync_replication_slots=lambda *a: [],
+).start()
 while not os.path.exists(sys.argv[1]):
     time.sleep(0.01)
 patroni.__main__.main()
@@ -72,8 +113,14 @@ def relay_member(disk: Disk) -> dict[str, object]:
 def load(index: int, disk: Disk) -> Process:
     """Starts Patroni's imports, which take most of a second. It does nothing else until `release`."""
     (disk.run / _SETTINGS).unlink(missing_ok=True)
-    witness = {"WITNESS": disk.witness(member_name(index))}
-    return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS, env=witness)
+    name = disk.witness(member_name(index))
+    env = {"WITNESS": name, "SLOT": slot(name), "FIRST_START": str(disk.first_start), "WISH": str(disk.wish)}
+    return disk.programs.start(sys.executable, "-c", _LAUNCH, disk.run / _SETTINGS, env=env)
+
+
+def wish(disk: Disk) -> str:
+    """What Patroni has left to the keeper, if anything: a "rewind", or a stop in a mode of `pg_ctl`."""
+    return str(disk.wish.readlink()) if disk.wish.is_symlink() else ""
 
 
 def release(config: StoreConfig, index: int, bind: str, disk: Disk, host: str) -> None:
@@ -116,7 +163,6 @@ def release(config: StoreConfig, index: int, bind: str, disk: Disk, host: str) -
             "data_dir": str(disk.data),
             "config_dir": str(disk.settings),
             "bin_dir": str(disk.programs.postgres),
-            "bin_name": {"pg_rewind": str(disk.rewind_request)},
             "pgpass": str(disk.scratch / "pgpass"),
             "authentication": {"superuser": login, "replication": login},
             "pre_promote": shlex.join(["rm", str(disk.permit)]),

@@ -5,7 +5,6 @@ import contextlib
 from typing import NamedTuple
 
 from enbanc.replica.election.rules import Position
-from enbanc.replica.election.timelines import parse_lsn
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.patroni import recess_socket
 from enbanc.replica.postgres.programs import ProgramFailed
@@ -15,9 +14,14 @@ from enbanc.store.postgres.servers import LOST, TIMELINE, Connection, dial, glan
 _REPLAY_RETRY_S = 0.15
 """Longer than `wal_retrieve_retry_interval`."""
 _SETTING_S = 10.0
+_CLOSING_S = 10.0
 _UNCONFIRMED = "SET synchronous_commit = local"
 _NUDGE = "SELECT pg_logical_emit_message(true, 'enbanc', '') WHERE NOT pg_is_in_recovery()"
 """Commits that are already waiting go on only at a standby's next reply, which a write brings at once."""
+_DROP_LOST_SLOTS = """SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots
+    WHERE NOT active AND wal_status = 'lost'"""
+_MAKE_SLOT = """SELECT pg_create_physical_replication_slot($1) IS NULL
+    WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)"""
 _CALLERS = """
     SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
         backend_start < now() - '1 s'::interval AS stays
@@ -65,6 +69,10 @@ class Reading(NamedTuple):
         return Position(self.timeline, self.lsn)
 
     @property
+    def flushed(self) -> int:
+        return self.lsn if self.primary else max(self.lsn, self.received)
+
+    @property
     def recovering(self) -> bool:
         """Whether it may have yet to replay again what it had before it started."""
         return not (self.primary or self.streaming or self.idle)
@@ -73,6 +81,13 @@ class Reading(NamedTuple):
         """`unled` says that nothing is left that could make it follow an earlier primary."""
         joined = recess_socket(recess) in self.source or (unled and not self.source)
         return not (self.primary or self.timeline) and self.idle and joined
+
+
+class End(NamedTuple):
+    system: str
+    """The database's identifier."""
+    replayed: Position
+    received: int
 
 
 class Probe:
@@ -90,8 +105,8 @@ class Probe:
             self.close()
             return None
 
-    async def final_position(self, recess: str, *, unled: bool) -> tuple[str, Position] | None:
-        """The database's identifier and the end of its log, if that can no longer grow in this recess.
+    async def final_position(self, recess: str, *, unled: bool) -> End | None:
+        """The end of the log, if that can no longer grow in this recess.
 
         Replay also pauses once when its source goes, before it turns to what is left on the disk.
         So it must be seen at the same place on both sides of one such pause.
@@ -105,11 +120,40 @@ class Probe:
             answer = await programs.run(programs.postgres / "psql", "-XAtw", "-c", "IDENTIFY_SYSTEM", login)
         except ProgramFailed:
             return None
-        system, timeline, end, _ = answer.splitlines()[-1].split("|")
-        position, after = Position(int(timeline), parse_lsn(end)), await self.read()
-        if not (after and after.at_rest_in(recess, unled=unled)):
+        system, timeline, *_ = answer.splitlines()[-1].split("|")
+        after = await self.read()
+        if not (after and after.at_rest_in(recess, unled=unled) and after.lsn == before.lsn):
             return None
-        return (system, position) if after.lsn == before.lsn and after.received <= position.lsn else None
+        return End(system, Position(int(timeline), after.lsn), after.received)
+
+    async def stop_confirming(self) -> int | None:
+        """Returns a place beyond which this PostgreSQL has confirmed nothing, and never will.
+
+        Its settings must name nobody to follow. Its processes do not all reload at once, so it looks twice.
+        """
+        quiet = False
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_CLOSING_S):
+                while reading := await self.read():
+                    if reading.witnesses != NOBODY:
+                        quiet = False
+                        await self.accept_witnesses(NOBODY)
+                    elif not reading.primary and (reading.source or reading.streaming):
+                        quiet = False
+                        await self.reload()
+                    elif quiet:
+                        return reading.flushed
+                    else:
+                        quiet = True
+                    await asyncio.sleep(_REPLAY_RETRY_S / 3)
+        return None
+
+    async def make_slot(self, name: str) -> None:
+        """One whose log is gone may be refused, and its standby may never return, so those are dropped."""
+        if await self.read():
+            with contextlib.suppress(*LOST):
+                await glance(self._connection, _DROP_LOST_SLOTS, _SETTING_S)
+                await glance(self._connection, _MAKE_SLOT, _SETTING_S, name)
 
     async def accept_witnesses(self, witnesses: str) -> None:
         """Sets which standbys may confirm commits. A later reading shows whether it worked."""

@@ -8,7 +8,7 @@ from enbanc.replica.postgres.disk import Disk, quoted
 from enbanc.store.postgres.servers import NODES_SETTING
 from enbanc.wire import address
 
-SHARED = {"max_connections": 400, "max_wal_senders": 10, "wal_keep_size": "1GB"}
+SHARED = {"max_connections": 400, "max_wal_senders": 10, "max_replication_slots": 32, "wal_keep_size": "1GB"}
 """Patroni insists on setting these. A standby needs the first two at least as high as its primary."""
 SCOPE = "store"
 """Patroni's name for the store."""
@@ -45,6 +45,11 @@ def any_of(count: int, witnesses: Iterable[str]) -> str:
     return "ANY {} ({})".format(count, ", ".join(f'"{name}"' for name in sorted(witnesses)))
 
 
+def slot(witness: str) -> str:
+    """PostgreSQL counts connections, and a standby's old one may linger. But only one can use its slot."""
+    return witness.replace("-", "_")
+
+
 NOBODY = any_of(1, ["nobody"])
 """An empty setting would mean that one disk is enough."""
 
@@ -58,6 +63,8 @@ class Settings:
             "listen_addresses": bind,
             "port": address.split(config.node)[1],
             "cluster_name": SCOPE,
+            "restart_after_crash": "off",  # it would take a bad block for the log's end, and write on
+            "max_slot_wal_keep_size": SHARED["wal_keep_size"],
             "wal_log_hints": "on",
             "wal_compression": "on",
             "max_standby_streaming_delay": "500ms",  # a node cannot vote until it has replayed its log

@@ -30,6 +30,10 @@ class IdleClock:
             self._idle_s += self._read_at - before
         return self._idle_s
 
+    def skip(self) -> None:
+        """Leaves out the time since it was last read."""
+        self._read_at = time.monotonic()
+
     def _working(self) -> bool:
         with contextlib.suppress(OSError, ValueError, psutil.Error):
             if not (self._startup and self._startup.is_running()):

@@ -76,9 +76,8 @@ class OrdinaryServers(Nodes):
             self._standbys = standbys.SURVEY if sees_activity else standbys.SURVEY_BY_SLOTS
             if self._promotes != "none":
                 of_a_primary = f"{self._standbys} WHERE NOT pg_is_in_recovery()"
-                self._judge_standbys(
-                    *await glance(connection, of_a_primary, self._timeout_s) or ("", [], [], [])
-                )
+                if found := await glance(connection, of_a_primary, self._timeout_s):
+                    self._judge_standbys(*found[:-1])
         except BaseException:
             connection.terminate()
             raise
@@ -87,7 +86,10 @@ class OrdinaryServers(Nodes):
     async def vouch(self, connection: Connection) -> None:
         """Standbys come and go, and the setting can change, while a connection lives."""
         if self._promotes != "none":
-            self._judge_standbys(*(await fetch(connection, self._standbys))[0])
+            [(synchronous, connected, away, others, slotless)] = await fetch(connection, self._standbys)
+            self._judge_standbys(synchronous, connected, away, others)
+            if doubt := standbys.miscount(synchronous, connected + others, slotless):
+                raise Unfit(doubt)
 
     async def timeline(self, connection: Connection) -> int:
         """A managed service may keep its log to itself. Its old primary then has to drop our connections."""

@@ -8,11 +8,16 @@ _SENDERS = """SELECT application_name FROM pg_stat_replication
 
 
 def _survey(subscribers: str) -> str:
-    """The arguments of `risk`. Neither a logical subscriber nor an archiver can be promoted."""
+    """The arguments of `risk`, and the standbys that hold no slot.
+
+    Neither a logical subscriber nor an archiver can be promoted.
+    """
     other = f"(pid IN ({subscribers}) OR application_name IN ('pg_receivewal', 'barman_receive_wal'))"
     return f"""SELECT current_setting('synchronous_standby_names'), ARRAY({_SENDERS} AND NOT {other}),
         ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active),
-        ARRAY({_SENDERS} AND {other})"""
+        ARRAY({_SENDERS} AND {other}),
+        ARRAY({_SENDERS} AND NOT {other}
+              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND NOT temporary))"""
 
 
 SURVEY = _survey("SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL")
@@ -26,6 +31,31 @@ _COUNTED = re.compile(r"\s*(?:first|any)?\s*(\d+)\s*\((.*)\)\s*", re.DOTALL)
 _NAME = re.compile(r'"((?:[^"]|"")*)"|([^\s,]+)')
 
 
+def _parse(synchronous: str) -> tuple[int, set[str]]:
+    """How many connections a commit waits for, and the names that they may have."""
+    counted = _COUNTED.fullmatch(synchronous.lower())
+    found = _NAME.findall(counted[2] if counted else synchronous.lower())
+    names = {quoted.replace('""', '"') or bare for quoted, bare in found}
+    return int(counted[1]) if counted else min(len(names), 1), names
+
+
+def miscount(synchronous: str, senders: Sequence[str], slotless: Sequence[str]) -> str | None:
+    """Why the connections that have just confirmed a commit may be fewer standbys.
+
+    PostgreSQL counts one that has reconnected twice, while its old connection lingers. A slot prevents that.
+    """
+    awaited, names = _parse(synchronous)
+    if awaited < 2:
+        return None
+    counted = [name.lower() for name in senders if not names.isdisjoint(("*", name.lower()))]
+    if twice := sorted({name for name in slotless if counted.count(name.lower()) > 1}):
+        return (
+            f"PostgreSQL has several standbys called {', '.join(twice)}, which may be one that has "
+            "reconnected: if this lasts, give each a replication slot or an application_name of its own"
+        )
+    return "a synchronous standby of PostgreSQL has gone" if len(counted) < awaited else None
+
+
 def risk(
     promotes: str, synchronous: str, connected: Sequence[str], away: Sequence[str], others: Sequence[str]
 ) -> str | None:
@@ -33,10 +63,7 @@ def risk(
 
     `others` are no standbys, but one that the setting matches can acknowledge a commit in a standby's place.
     """
-    counted = _COUNTED.fullmatch(synchronous.lower())
-    found = _NAME.findall(counted[2] if counted else synchronous.lower())
-    names = {quoted.replace('""', '"') or bare for quoted, bare in found}
-    awaited = int(counted[1]) if counted else min(len(names), 1)
+    awaited, names = _parse(synchronous)
     if promotes == "synchronous":
         safe = awaited > 0 or not connected
     else:
