@@ -14,4 +14,6 @@ Storing only full names was considered. But a name's short forms depend on the k
 
 **Tests.** The first five of `tests/store/test_hidden_names.py`.
 
-**Cost.** A matter with 10,000 names refuses new ones, and each remembered name is sought in every prompt.
+`tests/gateway/masking/test_histories.py` covers LEAK-26 to LEAK-30 together. It plays three seeded histories of 50 requests on a cluster, and reads what a firm's server receives. On 988ffa1c that server got 40 phrases that had to be hidden. It now gets none, nor did it in one run of 20 further seeds. The test's first failure on the new code was its own: it took two lines with no matter to share a Hide.
+
+**Cost.** A matter with 10,000 names refuses new ones, and each remembered name is sought in every prompt. In one run on a busy machine, a short request took 0.2 s in a matter of 1,000 companies and 3.1 s in one of 10,000.
