@@ -27,6 +27,7 @@ APART = {
     "promises/test_slow_parts.py": 150,
     "replica/test_offsite.py::test_a_bucket": 70,
     "replica/test_offsite.py::test_a_folder_catches": 50,
+    "replica/test_restorable.py": 80,
     "simulation/test_fuzz.py::test_no_kernel": 200,
     "simulation/test_schedules.py::test_a_": 100,
     "simulation/test_schedules.py::test_no": 200,

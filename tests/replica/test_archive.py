@@ -34,12 +34,21 @@ def catalog(backups: list[Backup], segments: list[int]) -> Catalog:
 
 
 @pytest.mark.parametrize(
-    ("not_before", "room", "kept"),
-    [(0, 390, 3), (0, 389, 2), (2, 999, 2), (0, 259, 1), (99, 999, 1), (0, 0, 1)],
+    ("aged", "room", "kept"),
+    [(0, 390, 3), (0, 389, 2), (2, 999, 3), (5, 999, 2), (0, 259, 1), (99, 999, 1), (0, 0, 1)],
 )
-def test_backups_go_by_age_and_by_size_but_the_last_stays(not_before: int, room: int, kept: int) -> None:
+def test_backups_go_by_age_and_by_size_but_the_last_stays(aged: int, room: int, kept: int) -> None:
+    """A moment needs the last backup before it, so one goes only once its successor is old."""
     backups = [backup(1), backup(4), backup(8, 7)]
-    assert catalog(backups, [*range(1, 10)]).worth_keeping(not_before, room) == backups[-kept:]
+    held = catalog(backups, [*range(1, 10)])
+    assert held.worth_keeping(HISTORY, aged * SEGMENT, 99, room) == backups[-kept:]
+
+
+@pytest.mark.parametrize("fault", [{"damaged": True}, {"began_at": 9999}])
+def test_an_unsound_backup_replaces_none_and_goes_unless_it_alone_spans_a_gap(fault: dict) -> None:
+    backups = [backup(1), backup(4)._replace(**fault)]
+    assert catalog(backups, [1, 2, 3, 4]).worth_keeping(HISTORY, 99 * SEGMENT, 99) == backups[:1]
+    assert catalog(backups, [1, 2, 4]).worth_keeping(HISTORY, 99 * SEGMENT, 99) == backups
 
 
 def test_a_search_leaves_out_gaps_and_backups_of_a_deposed_primary() -> None:

@@ -3,6 +3,8 @@
 import functools
 import importlib
 import json
+import os
+import shutil
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -113,7 +115,10 @@ def load() -> Recogniser:
 
 
 def _fetch(folder: Path) -> None:
+    """The downloads go into the folder too, since a deployed gateway may not write to its home."""
     command = [sys.executable, "-m", f"{__package__}.convert", str(folder)]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=_FETCH_S)
+    env = {"HF_HOME": str(downloads := folder / "downloads"), **os.environ}
+    done = subprocess.run(command, capture_output=True, text=True, timeout=_FETCH_S, env=env)
+    shutil.rmtree(downloads, ignore_errors=True)
     if done.returncode:
         raise RecogniserError(f"{MODEL} could not be fetched: {done.stderr.strip()[-300:]}")

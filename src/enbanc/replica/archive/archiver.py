@@ -8,15 +8,16 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 import structlog
 
 from enbanc.replica.archive import mirror
+from enbanc.replica.archive.ageing import Ageing
 from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, Backup, Catalog
-from enbanc.replica.archive.failures import Failures, NoRoom
+from enbanc.replica.archive.failures import Failures, Hindrance, NoRoom
 from enbanc.replica.archive.repository import Repository
 from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import StoreConfig
@@ -35,6 +36,8 @@ _BACKUPS = 3
 _LEAST_LOG = 1 << 30
 """A backup is also due when the archived log since the last is this large, and larger than that backup."""
 _DAY_S = 86400
+_SOONER = 24
+VERIFYING = "reading it back"
 
 log = structlog.get_logger()
 
@@ -54,6 +57,8 @@ class Archiver:
         self._disk = disk
         self._member = member
         self._peers = peers
+        self._ageing = Ageing(disk.data.with_name("ages.json"), config.archive_days * _DAY_S)
+        self._interval_s = config.archive_days * _DAY_S / _BACKUPS
         self._held = Catalog([], {}, {})
         self._usable: list[Backup] = []
         self._failures = Failures()
@@ -72,6 +77,8 @@ class Archiver:
             since=self._usable[0].began_at if self._usable else 0.0,
             newest=self._held.backups[-1].label if self._held.backups else "",
             size=self._held.size,
+            days=self._config.archive_days,
+            aged=self._ageing.aged,
             failure=self._failures.lasting,
         )
 
@@ -83,21 +90,50 @@ class Archiver:
         return Place(self._disk.timelines.history(reading.timeline), reading.lsn)
 
     @property
-    def not_before(self) -> float:
-        """A backup that began earlier is too old to keep."""
-        return time.time() + _SURVEY_S - self._config.archive_days * _DAY_S
+    def aged(self) -> int:
+        """No restore need stop before this place. A node that is new, or was away, hears it from others."""
+        states = self.state, *(peer.archive for peer in self._peers.current().values())
+        return max(each.aged for each in states if each and each.days >= self._config.archive_days)
 
-    async def run(self) -> NoReturn:
-        seen, surveyed_at = None, -math.inf
+    def require_undamaged(self, backup: Backup) -> None:
+        """One that this node has just taken. Its disk has the bad page, so it makes way for another node."""
+        if backup.damaged:
+            self._member.bad_editions |= {self._disk.edition} - {""}
+            raise Hindrance("a backup met a damaged page on the primary's disk")
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_up())
+            tasks.create_task(self.keep_verifying(self._failures, self._verify))
+
+    async def keep_verifying(self, failures: Failures, verify: Callable[[], Awaitable[None]]) -> NoReturn:
+        """As often as backups are taken, and sooner at first or after a failure."""
+        pause_s = self._interval_s / _SOONER
+        while True:
+            await asyncio.sleep(pause_s)
+            with failures.attempt(VERIFYING):
+                await verify()
+            pause_s = self._interval_s / (_SOONER if VERIFYING in failures else 1)
+
+    async def _verify(self) -> None:
+        if self._held.backups:
+            await self.repository.verify()
+
+    async def _keep_up(self) -> NoReturn:
+        seen, surveyed_at, counted_at = None, -math.inf, time.monotonic()
         while True:
             await asyncio.sleep(_RETRY_S if "archiving" in self._failures else _TURN_S)
             reading = self._member.reading
             if not reading or self._member.duty() == "slow standby":  # its disk is needed for commits
                 continue
+            if self._member.status().role not in ("primary", "standby"):
+                continue
+            before, counted_at = counted_at, time.monotonic()
+            await asyncio.to_thread(self._ageing.advance, counted_at - before, reading.lsn)
             labels = {peer.archive.newest for peer in self._peers.current().values() if peer.archive}
             survey = time.monotonic() > surveyed_at + _SURVEY_S or not seen or labels != seen[0]
             now = labels, reading.timeline, reading.lsn // SEGMENT
-            if (survey or now != seen) and self._member.status().role in ("primary", "standby"):
+            if survey or now != seen:
                 with self.attempt("archiving"):
                     await self.update(survey=survey)
                     seen, surveyed_at = now, time.monotonic() if survey else surveyed_at
@@ -125,7 +161,7 @@ class Archiver:
                 if not (self._in_use or (self._open and self._held.sizes)):
                     await self.repository.open()
                 self._open = False
-                await self._expire(self._held)
+                await self._expire(self._held, place)
                 with contextlib.suppress(NoRoom):  # Another node's newer backup may make room.
                     await self._push(place)
                 for node in self._sources() if survey else ():
@@ -136,15 +172,17 @@ class Archiver:
                 self._open = True
             finally:
                 self._held = await self.repository.catalog()
-                self._usable = self._held.usable(place.history)
+                self._usable = [each for each in self._held.usable(place.history) if not each.damaged]
                 self.backup_due = self._wants_backup(place)
 
     async def back_up(self, database_size: int) -> None:
         """Only on a primary that has just been found whole, since the older backups may have to make room."""
         repository = self.repository
         async with self._lock:
-            await repository.discard_unfinished()
+            await repository.discard(*(await repository.catalog()).leftovers())
             self._held = await repository.catalog()
+            if any(each.is_misdated(time.time()) for each in self._held.backups):
+                raise Hindrance("its last backup is dated later than this node's clock")
             await self._make_room(self._held.backups[-1].size if self._held.backups else database_size)
             self._in_use, self._first = True, self._in_service().lsn
 
@@ -155,9 +193,10 @@ class Archiver:
             await repository.back_up(require_room)
         finally:
             self._in_use = False
-            await repository.discard_unfinished()
+            await repository.discard(*(held := await repository.catalog()).leftovers())
         log.info("backed up into the archive")
         await self.update(survey=False)
+        self.require_undamaged(held.backups[-1])
         if not self._usable:
             raise StoreError("the backup cannot be restored, for want of its log")
 
@@ -176,7 +215,8 @@ class Archiver:
         repository, held = self.repository, self._held
         room = repository.capacity(held) - size - SEGMENT
         if held.backups and 0 < room < held.size:
-            await repository.keep_last(len(held.worth_keeping(0, room)))
+            kept = held.worth_keeping(self._in_service().history, self.aged, time.time(), room)
+            await repository.keep(kept, held.backups)
             if (held := await repository.catalog()).size > room:
                 backups = (f"{BACKUPS}/{each.label}" for each in held.backups)
                 await repository.discard(*backups, *held.log.values())
@@ -191,21 +231,23 @@ class Archiver:
         unbroken = held.reach(last, place.history) + SEGMENT > place.lsn
         most = min(max(_LEAST_LOG, last.size), self.repository.limit // 4)
         return (
-            not (unbroken and place.history.includes(last.timeline, last.stop))
-            or time.time() - last.began_at > self._config.archive_days * _DAY_S / _BACKUPS
+            last.damaged
+            or not (unbroken and place.history.includes(last.timeline, last.stop))
+            or abs(time.time() - last.began_at) > self._interval_s
             or held.log_size(last.stop + SEGMENT) > most
         )
 
-    def _worth_keeping(self, known: Catalog) -> list[Backup]:
-        return known.worth_keeping(self.not_before, self.repository.capacity(self._held) - 2 * SEGMENT)
+    def _worth_keeping(self, known: Catalog, place: Place) -> list[Backup]:
+        room = self.repository.capacity(self._held) - 2 * SEGMENT
+        return known.worth_keeping(place.history, self.aged, time.time(), room)
 
-    async def _expire(self, known: Catalog) -> None:
+    async def _expire(self, known: Catalog, place: Place) -> None:
         """`known` may include backups that are about to be fetched."""
         if self._in_use:
             return
-        kept = self._worth_keeping(known)
-        if kept and self._held.backups and self._held.backups[0] < kept[0]:
-            await self.repository.keep_last(max(1, sum(each in kept for each in self._held.backups)))
+        wanted, held = self._worth_keeping(known, place), self._held.backups
+        if (kept := [each for each in held if each in wanted] or held[-1:]) != held:
+            await self.repository.keep(kept, held)
             self._held = await self.repository.catalog()
 
     async def _push(self, place: Place) -> None:
@@ -226,8 +268,8 @@ class Archiver:
 
     async def _fetch(self, other: mirror.Source, place: Place) -> None:
         repository, known = self.repository, self._held | other.catalog
-        await self._expire(known)
-        kept = self._worth_keeping(known)
+        await self._expire(known, place)
+        kept = self._worth_keeping(known, place)
         for backup in kept:
             if backup in other.catalog.backups and backup not in self._held.backups and not self._in_use:
                 if all(each < backup for each in self._held.backups):
@@ -236,7 +278,7 @@ class Archiver:
                 await other.fetch_backup(backup)
                 await repository.keep_last(len(self._held.backups) + 1)
                 self._held = await repository.catalog()
-        await self._expire(self._held)
+        await self._expire(self._held, place)
         await self._push(place)
         if self._held.backups:
             for name, path in sorted(other.catalog.log_from(self._held.backups[0].start).items()):

@@ -1,12 +1,16 @@
 """pgBackRest, for one repository."""
 
+import abc
 import asyncio
+import re
 import shutil
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 
+import structlog
+
 from enbanc.files import write_private
-from enbanc.replica.archive.catalog import STANZA, Backup
+from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, STANZA, Backup, Catalog
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 from enbanc.wire import address
@@ -27,6 +31,7 @@ _OPTIONS = {
     "log-level-stderr": "error",
     "log-level-file": "off",
 }
+_SPOILED = re.compile(r"backup: (\S+), status: invalid|invalid \w+ '?[\d-]+/\w+/([0-9A-F]{24})-")
 
 
 def spare(folder: Path) -> int:
@@ -39,15 +44,33 @@ def beyond_reserve(free: int, total: int) -> int:
     return free - min(_RESERVE, total // 10)
 
 
-class BackRest:
+class BackRest(abc.ABC):
     def __init__(self, programs: Programs, settings: Path) -> None:
         """`settings` is the file to write, in a private folder that the programs can write to."""
         self._programs = programs
         self._settings = settings
         self._env = {"TZ": "UTC"}  # for the labels
+        self.spoiled: set[str] = set()
+        """The labels of backups, and the names of files of log, that `verify` could not read back."""
+
+    async def catalog(self) -> Catalog:
+        """From a fresh listing of all that is there."""
+        return (await self._listing()).despite(self.spoiled)
+
+    @abc.abstractmethod
+    async def _listing(self) -> Catalog: ...
+
+    async def verify(self) -> None:
+        """Reads every backup and whole file of log, and compares it with its checksum."""
+        report = await self._run("verify", "--output=text", "--log-level-stderr=info")
+        self.spoiled = {label or name for label, name in _SPOILED.findall(report)}
+        if self.spoiled:
+            structlog.get_logger().warning("an archive has damaged files", names=sorted(self.spoiled))
 
     def configure(self, options: Mapping[str, object]) -> None:
-        options = {**_OPTIONS, "lock-path": self._settings.with_suffix(".locks"), **options}
+        # By default these are folders of pgBackRest's package, which only the user postgres may enter.
+        locks, spool = map(self._settings.with_suffix, (".locks", ".spool"))
+        options = {**_OPTIONS, "lock-path": locks, "spool-path": spool, **options}
         text = "".join(f"{name}={value}\n" for name, value in options.items())
         write_private(self._settings, f"[{STANZA}]\n{text}".encode())
         self._programs.hand_over(self._settings)
@@ -70,11 +93,20 @@ class BackRest:
         await self._run("stanza-create", "--no-online")
 
     async def push(self, file: Path) -> None:
+        if file.name in self.spoiled and (path := (await self._listing()).log.get(file.name)):
+            await self.discard(path)
         await self._run("archive-push", file)
+        self.spoiled.discard(file.name)
 
     async def get(self, file: Path) -> bool:
         """Writes the file of log with that name there, if the repository has it."""
-        return await self._found("archive-get", file.name, file)
+        try:
+            await self._run("archive-get", file.name, file)
+        except ProgramFailed as error:
+            if error.status != 1 or error.output:
+                raise
+            return False
+        return True
 
     async def back_up(self, require_room: Callable[[], Awaitable[None]]) -> None:
         """Only on a primary. It stops as soon as `require_room` raises."""
@@ -92,19 +124,22 @@ class BackRest:
         """Removes the others and their log. It also lists the backups whose folders have been put here."""
         await self._run("expire", f"--repo1-retention-full={backups}")
 
+    async def keep(self, kept: list[Backup], held: list[Backup]) -> None:
+        """Removes the other backups, and the log before the first that stays."""
+        for backup in held:
+            if backup > kept[0] and backup not in kept:
+                await self.discard(f"{BACKUPS}/{backup.label}/{MANIFEST}", f"{BACKUPS}/{backup.label}")
+        manifests = [path for path in (await self._listing()).sizes if path.endswith(MANIFEST)]
+        await self.keep_last(sum(path > f"{BACKUPS}/{kept[0].label}" for path in manifests))
+
+    async def discard(self, *paths: str) -> None:
+        for path in paths:
+            await self._run("repo-rm", "--recurse", path)
+
     async def unpack(self, backup: Backup, timeline: int, folder: Path, *options: str) -> None:
         """Started, the folder replays the log, and then becomes a primary of its own."""
         source = f"--set={backup.label}", f"--target-timeline={timeline}"
         await self._run("restore", "--delta", f"--pg1-path={folder}", *source, *options)
-
-    async def _found(self, *arguments: str | Path, into: Path | None = None) -> bool:
-        try:
-            await self._run(*arguments, into=into)
-        except ProgramFailed as error:
-            if error.status != 1 or error.output:
-                raise
-            return False
-        return True
 
     async def _run(self, *arguments: str | Path, into: Path | None = None) -> str:
         redirection = ("sh", "-c", 'exec "$@" > "$0"', into) if into else ()

@@ -2,8 +2,9 @@
 
 import configparser
 import json
+import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple, Self
 
 from enbanc.replica.election.timelines import SEGMENT, History, parse_lsn, parse_name
@@ -13,6 +14,9 @@ BACKUPS = f"backup/{STANZA}"
 INFO = f"{BACKUPS}/backup.info"
 MANIFEST = "backup.manifest"
 """The last file of a backup to be written."""
+_RECORDS = f"{BACKUPS}/backup.history"
+_CLOCKS_DIFFER_S = 60.0
+_BACKUP = re.compile(rf"{BACKUPS}/[\d-]+F(?=/)")
 _LOG_FILE = re.compile(
     rf"archive/{STANZA}/[\d-]+/(?:[0-9A-F]{{16}}/([0-9A-F]{{24}})-\w+\.zst|(\w+\.history))"
 )
@@ -31,6 +35,15 @@ class Backup(NamedTuple):
     restored_size: int
     ended_by: float = 0.0
     """The first moment that it is sure to be restorable to."""
+    damaged: bool = False
+    """Whether it met a page with a wrong checksum, or could not be read back."""
+
+    def is_misdated(self, now: float) -> bool:
+        """Until its date has come, pgBackRest refuses to take another."""
+        return self.began_at > now + _CLOCKS_DIFFER_S
+
+    def is_sound(self, now: float) -> bool:
+        return not (self.damaged or self.is_misdated(now))
 
 
 class Catalog(NamedTuple):
@@ -51,6 +64,13 @@ class Catalog(NamedTuple):
     def __or__(self, other: "Catalog") -> "Catalog":
         log = other.log | self.log
         return Catalog(sorted({*self.backups, *other.backups}), log, {**other.sizes, **self.sizes})
+
+    def despite(self, spoiled: Collection[str]) -> "Catalog":
+        """These backups count as damaged, and these files of log as missing."""
+        backups = [each._replace(damaged=each.damaged or each.label in spoiled) for each in self.backups]
+        return Catalog(
+            backups, {name: at for name, at in self.log.items() if name not in spoiled}, self.sizes
+        )
 
     @property
     def size(self) -> int:
@@ -82,12 +102,27 @@ class Catalog(NamedTuple):
             if history.includes(backup.timeline, backup.stop) and self.reach(backup, history) > backup.stop
         ]
 
-    def worth_keeping(self, not_before: float, room: int) -> list[Backup]:
-        """The newest backups that are young enough and fit, with their log. The last always stays."""
-        kept = self.backups[-1:]
-        for backup in reversed(self.backups[:-1]):
-            size = sum(each.size for each in (backup, *kept)) + self.log_size(backup.start)
-            if backup.began_at < not_before or size > room:
+    def leftovers(self) -> list[str]:
+        """Unfinished backups, and the records of removed ones. Their labels may be in the next one's way."""
+        folders = {found[0] for found in map(_BACKUP.match, self.sizes) if found}
+        return [_RECORDS, *(folder for folder in folders if f"{folder}/{MANIFEST}" not in self.sizes)]
+
+    def worth_keeping(self, history: History, aged: int, now: float, room: float = math.inf) -> list[Backup]:
+        """Those that the log after the place `aged` needs, as far as they fit with it. One always stays.
+
+        An unsound one goes if the log of a sound one leads past it, so a wrong `now` costs no history.
+        """
+        sound = [each for each in self.usable(history) if each.is_sound(now)]
+        spans = [range(each.stop, self.reach(each, history) + SEGMENT) for each in sound]
+        first = max((each.start for each in sound if each.stop <= aged), default=0)
+        needed = [
+            each
+            for each in self.backups
+            if each.start >= first and (each.is_sound(now) or not any(each.start in span for span in spans))
+        ]
+        kept = needed[-1:]
+        for backup in reversed(needed[:-1]):
+            if sum(each.size for each in (backup, *kept)) + self.log_size(backup.start) > room:
                 break
             kept.insert(0, backup)
         return kept
@@ -111,4 +146,5 @@ def _listed(info: str) -> Iterator[Backup]:
             size=facts["backup-info-repo-size"],
             restored_size=facts["backup-info-size"],
             ended_by=facts["backup-timestamp-stop"] + 1,
+            damaged=bool(facts.get("backup-error")),
         )

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 from enbanc.errors import ConfigError
+from enbanc.replica.archive.catalog import INFO
 from enbanc.store.address import split_uri
 
 _FORM = "s3://[KEY:SECRET@]HOST[:PORT]/BUCKET[/PREFIX][?region=REGION&ca=FILE]"
@@ -21,7 +22,7 @@ class Location(NamedTuple):
     @property
     def paths(self) -> list[Path]:
         """What pgBackRest must be able to reach on this machine."""
-        named = self.folder, self.options.get("repo1-storage-ca-file")
+        named = self.folder, self.folder and self.folder / INFO, self.options.get("repo1-storage-ca-file")
         return [path for path in named if isinstance(path, Path) and path.exists()]
 
 

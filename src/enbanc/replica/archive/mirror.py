@@ -44,9 +44,11 @@ class Source:
     async def fetch_backup(self, backup: Backup) -> None:
         folder = f"{BACKUPS}/{backup.label}"
         await self._fetch(folder, [path for path in self.catalog.sizes if path.startswith(f"{folder}/")])
+        self._repository.spoiled.discard(backup.label)
 
     async def fetch_log(self, name: str) -> None:
         await self._fetch(self.catalog.log[name], [self.catalog.log[name]])
+        self._repository.spoiled.discard(name)
 
     async def _fetch(self, whole: str, paths: Iterable[str]) -> None:
         """`whole` is a file or a folder, which appears complete or not at all."""

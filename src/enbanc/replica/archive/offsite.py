@@ -1,20 +1,17 @@
-"""The pgBackRest repository that outlives the nodes. It is encrypted, and only the primary writes to it.
-
-pgBackRest archives whole files of log. The one that is still being written is kept beside them in *parts*,
-each named after that file and the place where the last one stops, so that they expire with it.
-"""
+"""The pgBackRest repository that outlives the nodes. It is encrypted, and only the primary writes to it."""
 
 import json
 import re
 import zlib
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from enbanc.replica.archive.backrest import BackRest, beyond_reserve
-from enbanc.replica.archive.catalog import STANZA, Backup
+from enbanc.replica.archive.catalog import INFO, STANZA, Catalog
 from enbanc.replica.archive.failures import Hindrance, NoRoom
 from enbanc.replica.archive.location import Location
-from enbanc.replica.election.timelines import SEGMENT, History, file_name, forks, parse_lsn, parse_name
+from enbanc.replica.archive.plan import Part, Plan, covering
+from enbanc.replica.election.timelines import SEGMENT, History, forks, parse_lsn, parse_name
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 
 _SILENCE_S = 10
@@ -23,8 +20,8 @@ _UNREADABLE = 99
 
 
 class Holdings(NamedTuple):
-    backups: list[Backup]
-    """Oldest first."""
+    starts: list[int]
+    """Where each backup begins in the log."""
     history: History | None
     """The newest. A primary ships only what is confirmed, so this includes all the log that is there."""
     last: str | None
@@ -41,28 +38,6 @@ class Holdings(NamedTuple):
         timeline, number = parse_name(self.last)
         end = (number + 1) * SEGMENT
         return min(end, history.forks.get(timeline, end) // SEGMENT * SEGMENT)
-
-
-class Part(NamedTuple):
-    file: str
-    start: int = 0
-    stop: int = 0
-
-    @property
-    def name(self) -> str:
-        return f"{self.file}.{self.start:08X}.part"
-
-    def cut(self, log: Path, folder: Path) -> Path:
-        with (log / self.file).open("rb") as file:
-            file.seek(self.start)
-            (folder / self.name).write_bytes(zlib.compress(file.read(self.stop - self.start), 1))
-        return folder / self.name
-
-
-class Tail(NamedTuple):
-    content: bytes = b""
-    is_cut: bool = False
-    """Whether a further part could not be read."""
 
 
 class Offsite(BackRest):
@@ -103,7 +78,16 @@ class Offsite(BackRest):
         for name in (await self._run("repo-ls", r"--filter=\.history$", self._log)).split()[-1:]:
             await self._run("repo-get", f"{self._log}/{name}", into=self._scratch / name)
             history = History(timeline := int(name[:8], 16), forks(self._scratch, timeline))
-        return Holdings(sorted(map(_backup, stanza["backup"])), history, stanza["archive"][-1]["max"])
+        starts = [parse_lsn(each["lsn"]["start"]) for each in stanza["backup"]]
+        return Holdings(starts, history, stanza["archive"][-1]["max"])
+
+    async def _listing(self) -> Catalog:
+        listing = json.loads(await self._run("repo-ls", "--recurse", "--output=json"))
+        sizes = {path: facts["size"] for path, facts in listing.items() if facts["type"] == "file"}
+        return Catalog.of(sizes, await self._run("repo-get", INFO))
+
+    def path(self, part: Part) -> str:
+        return f"{self._log}/{part.file[:16]}/{part.name}"
 
     async def exceeds(self, held: Holdings, lsn: int) -> bool:
         """Whether it has log beyond this place. A failover waits for this, so it reads only the last part."""
@@ -113,39 +97,29 @@ class Offsite(BackRest):
             return whole > lsn
         file = held.history.file(whole)
         names = await self._run("repo-ls", rf"--filter=^{file}\..*\.part$", f"{self._log}/{file[:16]}")
-        start = max((int(name.split(".")[1], 16) for name in names.split()), default=0)
-        last = await self._parts(file, start)
-        if last.is_cut:
+        if not (parts := [part for part in map(Part.named, names.split()) if part]):
+            return False
+        last = max(parts, key=lambda part: part.reach)
+        if not (last.stop or (content := await self._read(last))):
             raise Hindrance("the end of its log cannot be read; if this lasts, give this store a new place")
-        return whole + start + len(last.content) > lsn
+        return whole + (last.stop or last.start + len(content)) > lsn
 
-    async def tail(self, history: History, lsn: int) -> Tail:
-        """The log from the end of the whole files. The last primary may not have come to ship any."""
-        for timeline, end in reversed([*history.forks.items(), (history.timeline, lsn + SEGMENT)]):
-            if end > lsn and (found := await self._parts(file_name(timeline, lsn))) != Tail():
-                return found._replace(content=found.content[: end - lsn])
-        return Tail()
+    async def tail(self, plan: Plan) -> bytes:
+        """The log after the whole files, up to the first part that is missing or cannot be read."""
+        tail = b""
+        while len(tail) < plan.listed:
+            for part in covering(plan.parts, len(tail)):
+                if content := await self._read(part):
+                    tail = tail[: part.start] + content
+                    break
+            else:
+                break
+        return tail[: plan.limit]
 
-    async def _parts(self, file: str, start: int = 0) -> Tail:
-        content, fetched = b"", self._scratch / "part"
-        while True:
-            path = f"{self._log}/{file[:16]}/{Part(file, start + len(content)).name}"
-            try:
-                if not await self._found("repo-get", "--ignore-missing", path, into=fetched):
-                    return Tail(content)
-                content += zlib.decompress(fetched.read_bytes())
-            except (ProgramFailed, zlib.error):
-                return Tail(content, is_cut=True)
-
-
-def _backup(facts: dict[str, Any]) -> Backup:
-    return Backup(
-        facts["label"],
-        timeline=parse_name(facts["archive"]["stop"])[0],
-        start=parse_lsn(facts["lsn"]["start"]),
-        stop=parse_lsn(facts["lsn"]["stop"]),
-        began_at=facts["timestamp"]["start"],
-        size=facts["info"]["repository"]["delta"],
-        restored_size=facts["info"]["size"],
-        ended_by=facts["timestamp"]["stop"] + 1,
-    )
+    async def _read(self, part: Part) -> bytes:
+        """Nothing, if it cannot be read."""
+        try:
+            await self._run("repo-get", self.path(part), into=(fetched := self._scratch / "part"))
+            return zlib.decompress(fetched.read_bytes())
+        except (ProgramFailed, zlib.error):
+            return b""

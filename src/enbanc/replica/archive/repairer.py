@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from enbanc.replica.archive import landmarks
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.copies import Copies
+from enbanc.replica.archive.failures import Hindrance
 from enbanc.replica.archive.requests import CHANNEL
-from enbanc.replica.archive.search import Search, stretches
+from enbanc.replica.archive.search import Search, Unrestorable, stretches
 from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
@@ -59,7 +60,7 @@ class Repairer:
         self._disk = disk
         self._member = member
         self._archiver = archiver
-        self._repairing = False
+        self._repairing = self._unsearched = False
         self._reconciled = False
         """Whether this reign has mended what its predecessor may have done for want of a page."""
         self._missing = 0
@@ -72,7 +73,7 @@ class Repairer:
     @property
     def state(self) -> ArchiveState:
         own = {"repairing": self._repairing, "missing": self._missing, "answered": tuple(self._answered)}
-        return replace(self._archiver.state, **own)
+        return replace(self._archiver.state, unsearched=self._unsearched, **own)
 
     async def run(self) -> NoReturn:
         member = self._member
@@ -115,11 +116,12 @@ class Repairer:
         due = time.monotonic() > self._retry_at if self._retry_at else archiver.backup_due
         if not (requests or due or report != self._seen):
             return
-        whole = done = False
+        whole = done = searched = False
         with archiver.attempt("a repair"):
             if report is not None:
                 await self._examine(admin, database, suspect=bool(report or requests))
-            whole = not self._missing
+            whole, searched = not self._missing, True
+        self._unsearched = not searched
         self._answered.extend(requests)
         self._seen = None if report is None else b"" if whole else await _report(admin)
         if whole:
@@ -187,10 +189,17 @@ class Repairer:
             size = max([await _size(admin), *(backup.restored_size for backup in held.backups)])
             copies = Copies(archiver.repository, self._disk, place.history.timeline, size)
             search = Search(database, copies.at, functools.partial(landmarks.between, admin), missing)
-            try:
-                await search.run(list(stretches(held, place.history, end)))
-            finally:
-                await copies.discard()
+            left = held._replace(backups=list(held.backups))
+            while True:
+                try:
+                    await search.run(list(stretches(left, place.history, end)))
+                    break
+                except Unrestorable as error:  # The log leads to the same places from an older one.
+                    left.backups.remove(error.backup)
+                finally:
+                    await copies.discard()
+        if search.missing and left != held:
+            raise Hindrance("a backup that may have lost rows cannot be restored, and its log says why")
         return list(search.missing)
 
 

@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 
 from enbanc.replica.archive.backrest import BackRest, spare
-from enbanc.replica.archive.catalog import BACKUPS, INFO, MANIFEST, Backup, Catalog
+from enbanc.replica.archive.catalog import INFO, Backup, Catalog
 from enbanc.replica.archive.failures import NoRoom
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.timelines import format_lsn
@@ -28,7 +28,7 @@ class Repository(BackRest):
         self.attach(self._config.node, self._disk, {"repo1-path": self.folder})
         await self.claim()
 
-    async def catalog(self) -> Catalog:
+    async def _listing(self) -> Catalog:
         return await asyncio.to_thread(self._catalog)
 
     @property
@@ -55,10 +55,6 @@ class Repository(BackRest):
                 await asyncio.to_thread(shutil.rmtree, self.folder / path)
             else:
                 (self.folder / path).unlink(missing_ok=True)
-
-    async def discard_unfinished(self) -> None:
-        folders = (self.folder / BACKUPS).glob("*-*F")
-        await self.discard(*(f"{BACKUPS}/{f.name}" for f in folders if not (f / MANIFEST).exists()))
 
     async def restore(self, backup: Backup, timeline: int, lsn: int, folder: Path) -> None:
         """Started, the folder replays the log up to that place, and then becomes a primary of its own."""

@@ -12,8 +12,8 @@ CHANNEL = "enbanc_repair"
 _POLL_S = 0.5
 
 
-async def repair_from_archive(store: str) -> None:
-    """The request is repeated until it has been carried out, since the primary may change meanwhile."""
+async def repair_from_archive(store: str) -> bool:
+    """Whether the archive could be searched. The request is repeated, since the primary may change."""
     request = secrets.token_hex(8)
     async with closing(connect(store, few=True)) as database:
         while True:
@@ -24,4 +24,4 @@ async def repair_from_archive(store: str) -> None:
                     if not status.archive:
                         raise StoreError("the primary runs an earlier release, which keeps no archive")
                     if request in status.archive.answered:
-                        return
+                        return not status.archive.unsearched

@@ -29,6 +29,13 @@ _RECORD = 24
 log = structlog.get_logger()
 
 
+class Unrestorable(Exception):
+    """A backup gives no copy at all, which says nothing of the rows that it has."""
+
+    def __init__(self, backup: Backup) -> None:
+        self.backup = backup
+
+
 class Stretch(NamedTuple):
     """A backup, and where the log that is replayed on it ends."""
 
@@ -111,5 +118,8 @@ class Search:
                     log.info("merged a copy", at=format_lsn(lsn), restored=merged.restored)
                 return lost
         except ProgramFailed as error:
+            if lsn == backup.stop:
+                log.warning("a backup cannot be restored", label=backup.label, reason=str(error))
+                raise Unrestorable(backup) from error
             log.info("the archive has no copy there", at=format_lsn(lsn), reason=str(error))
             return wanted

@@ -5,17 +5,21 @@ commit nothing, adds nothing that its successor lacks.
 """
 
 import asyncio
+import contextlib
+import math
 import time
+from collections import deque
 from pathlib import Path
 from typing import NoReturn
 
 import structlog
 
-from enbanc.replica.archive.archiver import Archiver
-from enbanc.replica.archive.catalog import Backup
+from enbanc.replica.archive.archiver import VERIFYING, Archiver
+from enbanc.replica.archive.catalog import Backup, Catalog
 from enbanc.replica.archive.failures import Failures, Hindrance
 from enbanc.replica.archive.location import locate
-from enbanc.replica.archive.offsite import Holdings, Offsite, Part
+from enbanc.replica.archive.offsite import Holdings, Offsite
+from enbanc.replica.archive.plan import Part, Plan
 from enbanc.replica.archive.state import OffsiteState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
@@ -28,15 +32,18 @@ from enbanc.wire.identity.authority import archive_key
 
 _ROUND_S = 2.0
 _WATCH_S = 60.0
+_AUDIT_S = 20.0
 _FIRST_RETRY_S, _LAST_RETRY_S = 2.0, 900.0
 _PART = 256 << 10
-"""A smaller part is replaced by a longer one, so that a quiet store does not leave one for each round."""
+"""A smaller part is followed by a longer one, so that a restore need not fetch one for each round."""
+_SPARED = 30
+"""So many of the shorter ones stay, for a restore that has just listed them."""
 _COMMIT = "SELECT (pg_logical_emit_message(true, 'enbanc', '') - '0/0')::bigint"
 _MISMATCH = 28
 """pgBackRest's status for the repository of another database."""
 _FOREIGN = "it holds another store's history, so give this one a new place"
 _AHEAD = "it has commits that this store lacks, so restore from it, or give this store a new place"
-_REACHING, _BACKING_UP = "reaching it", "a backup to it"
+_REACHING, _AUDITING, _BACKING_UP = "reaching it", "checking it", "a backup to it"
 
 log = structlog.get_logger()
 
@@ -52,17 +59,24 @@ class Shipper:
         self._offsite = Offsite(disk.programs, disk.scratch, locate(address))
         self._failures = Failures()
         self._handed_over = False
-        self._backups: list[Backup] = []
+        self._held = Catalog([], {}, {})
+        """As it was last listed."""
+        self._shipped: set[str] = set()
+        """The whole files of log that have arrived since that listing began."""
+        self._audited_at, self._auditing = -math.inf, asyncio.Lock()
+        self._ours: list[Backup] = []
+        """The undamaged backups of this history after which no whole file of log is missing."""
         self._history: History | None = None
         """This primary's, once it has found that the archive leads to it."""
         self._begun: History | None = None
         """The last that this node has added to the archive."""
         self._whole = 0
         """Where the archive's whole files of log end."""
-        self._end = 0
         self._lacking = 0
         """A place after which only a backup can go on, since the log there is gone."""
-        self._part, self._part_arrived = Part(""), True
+        self._part = Part("")
+        """The last that arrived."""
+        self._shorter: deque[Part] = deque()
         self._until = 0.0
         self._current_at = time.monotonic()
 
@@ -70,7 +84,7 @@ class Shipper:
     def state(self) -> OffsiteState:
         if not self._member.reign:
             return OffsiteState(failure=self._failures.lasting)
-        usable = self._usable()
+        usable = [each for each in self._ours if each.stop < self._whole]
         return OffsiteState(
             failure=self._failures.lasting,
             shipping=True,
@@ -83,15 +97,15 @@ class Shipper:
         while True:
             reign = self._member.reign
             async with asyncio.TaskGroup() as tasks:
-                jobs = (self._ship(), self._keep_backups()) if reign else (self._watch(),)
-                running = [tasks.create_task(job) for job in jobs]
+                jobs = self._ship, self._keep_auditing, self._keep_backups, self._keep_verifying
+                running = [tasks.create_task(job()) for job in (jobs if reign else [self._watch])]
                 while self._member.reign == reign:
                     self._current_at = self._current_at if reign else time.monotonic()
                     await asyncio.sleep(POLL_S)
                 for task in running:
                     task.cancel()
-            self._history, self._whole, self._end, self._lacking = None, 0, 0, 0
-            self._failures.forgive(_BACKING_UP)
+            self._history, self._whole, self._lacking, self._ours = None, 0, 0, []
+            self._failures.forgive(_AUDITING, _BACKING_UP, VERIFYING)
 
     async def _watch(self) -> NoReturn:
         """So that a standby that could not ship is known before it must."""
@@ -140,14 +154,18 @@ class Shipper:
         if not (held.leads_to(history := place.history) and await self._inherits(held, history)):
             raise Hindrance(_AHEAD)
         self._begun = history
-        if history.forks and history != held.history:
-            await self._offsite.push(self._disk.timelines.history_file(history.timeline))
-        first = min([self._whole or end, *(each.start for each in held.backups)])
+        if history != held.history:
+            await self._push_history(history)
+        first = min([self._whole or end, *held.starts])
         self._whole = held.whole_until(history) or first - first % SEGMENT
-        self._backups, self._history = held.backups, history
+        self._history, self._audited_at = history, -math.inf
         if not held.history:
-            self._part = Part("")
+            self._part, self._ours = Part(""), []
         return history
+
+    async def _push_history(self, history: History) -> None:
+        if history.forks:
+            await self._offsite.push(self._disk.timelines.history_file(history.timeline))
 
     async def _inherits(self, held: Holdings, history: History) -> bool:
         """A store that went on from old disks would bury the archive's later commits under its own history.
@@ -166,14 +184,17 @@ class Shipper:
         while self._whole + SEGMENT <= end:
             if await self._push_whole(history.file(self._whole)):
                 self._whole += SEGMENT
-            elif later := [each.start for each in self._ours() if each.start >= self._whole + SEGMENT]:
-                self._whole = later[0] - later[0] % SEGMENT
+            elif later := [each for each in self._ours if each.start >= self._whole + SEGMENT]:
+                self._whole, self._ours = later[0].start - later[0].start % SEGMENT, later
             else:
                 self._lacking = self._whole + SEGMENT
                 raise Hindrance("it has missed part of the log, and waits for a new backup")
         if end > self._whole:
             await self._push_tail(history.file(end), end - self._whole)
-        self._end, self._until, self._current_at = end, moment, now
+        self._until, self._current_at = moment, now
+        if len(self._shorter) > _SPARED:
+            with contextlib.suppress(ProgramFailed):  # It then expires with its file.
+                await self._offsite.discard(self._offsite.path(self._shorter.popleft()))
 
     async def _push_whole(self, name: str) -> bool:
         """After a long outage, only the node's own archive has the file."""
@@ -188,68 +209,96 @@ class Shipper:
                 return False
         finally:
             fetched.unlink(missing_ok=True)
+        self._shipped.add(name)
         return True
 
     async def _push_tail(self, file: str, stop: int) -> None:
         last = self._part
-        if last.file != file:
-            start = 0
-        elif not self._part_arrived:  # It may still land, so nothing longer may take its name.
-            await self._push_part(last)
-            start = last.stop
-        else:
-            start = last.start if last.stop - last.start < _PART else last.stop
-        await self._push_part(Part(file, start, stop))
+        grows = last.file == file and last.stop - last.start < _PART
+        part = Part(file, last.start if grows else last.stop if last.file == file else 0, stop)
+        await self._push_part(part)
+        self._part = part
+        self._shorter += [last] * grows
 
     async def _push_part(self, part: Part) -> None:
         await self._offsite.require_room(SEGMENT)
-        self._part, self._part_arrived = part, False
         file = await asyncio.to_thread(part.cut, self._disk.data / "pg_wal", self._disk.scratch)
         try:
             file.chmod(0o644)  # for pgBackRest's user, in a folder that is private
             await self._offsite.push(file)
         finally:
             file.unlink()
-        self._part_arrived = True
 
-    def _ours(self) -> list[Backup]:
-        """A primary may have been replaced while it backed up."""
-        history = self._history
-        return [each for each in self._backups if history and history.includes(each.timeline, each.stop)]
+    async def _keep_auditing(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_ROUND_S if _AUDITING in self._failures else POLL_S)
+            if self._history and time.monotonic() > self._audited_at + _AUDIT_S:
+                with self._failures.attempt(_AUDITING):
+                    await self._audit(self._history)
 
-    def _usable(self) -> list[Backup]:
-        return [each for each in self._ours() if each.stop <= self._end]
+    async def _audit(self, history: History) -> None:
+        """Finds what a restore would lack of all that was shipped, and ships that again if it can."""
+        async with self._auditing:
+            began, part, self._shipped = time.monotonic(), self._part, set()
+            held = self._held = await self._offsite.catalog()
+            ours = [each for each in held.backups if history.includes(each.timeline, each.stop)]
+            if self._disk.timelines.history_file(history.timeline).name not in held.log:
+                await self._push_history(history)
+            plan = Plan.of(held, history)
+            if part.file == history.file(plan.whole) and plan.unbroken < part.stop:
+                await self._push_part(part._replace(start=0))
+            first = min((each.start for each in ours), default=self._whole) // SEGMENT * SEGMENT
+            for lsn in reversed(range(first, self._whole, SEGMENT)):
+                name = history.file(lsn)
+                if not (name in held.log or name in self._shipped or await self._push_whole(name)):
+                    ours = [each for each in ours if each.start >= lsn + SEGMENT]
+                    break
+            self._ours, self._audited_at = [each for each in ours if not each.damaged], began
+
+    async def _keep_verifying(self) -> NoReturn:
+        async def verify() -> None:
+            if self._history:
+                await self._offsite.verify()
+                self._audited_at = -math.inf
+                if self._part.file == self._history.file(self._whole):  # pgBackRest knows nothing of parts.
+                    await self._push_part(self._part._replace(start=0))
+
+        await self._archiver.keep_verifying(self._failures, verify)
 
     async def _keep_backups(self) -> NoReturn:
         """One follows each of the node's own, which are taken only of a store that was found whole."""
-        followed, pause_s = "", _FIRST_RETRY_S
+        followed, pause_s, expired = "", _FIRST_RETRY_S, None
         while True:
             await asyncio.sleep(POLL_S)
-            if not self._history or (_REACHING in self._failures and self._lacking <= self._whole):
+            history, listed = self._history, self._audited_at > -math.inf and _AUDITING not in self._failures
+            if not (history and listed) or (_REACHING in self._failures and self._lacking <= self._whole):
                 pause_s = _FIRST_RETRY_S
                 continue
             with self._failures.attempt(_BACKING_UP):
-                own, last = self._archiver.state.newest, max(self._ours(), default=None)
+                if expired != (state := (self._audited_at, self._archiver.aged)):
+                    await self._expire(history)
+                    expired = state
+                own, last = self._archiver.state.newest, max(self._ours, default=None)
                 if not last or last.start < self._lacking or (last.label < own and own != followed):
-                    await self._back_up(last.size if last else 0)
+                    await self._back_up(history, last.size if last else 0)
                     followed = own
-                await self._expire()
                 pause_s = _FIRST_RETRY_S
             if _BACKING_UP in self._failures:
                 await asyncio.sleep(pause_s)
                 pause_s = min(2 * pause_s, _LAST_RETRY_S)
 
-    async def _back_up(self, size: int) -> None:
+    async def _back_up(self, history: History, size: int) -> None:
+        await self._offsite.discard(*self._held.leftovers())
         await self._offsite.require_room(size)
+        await self._push_history(history)  # so that a rule which removes old files takes nothing needed
         await self._offsite.back_up(lambda: self._offsite.require_room(0))
-        self._backups = (await self._offsite.holdings()).backups
+        self._audited_at = -math.inf
+        await self._audit(history)
+        self._archiver.require_undamaged(self._held.backups[-1])
         log.info("backed up off site")
 
-    async def _expire(self) -> None:
-        """The last backup that can be restored stays, whatever its age."""
-        usable = self._usable()
-        kept = [each for each in usable if each.began_at >= self._archiver.not_before] or usable[-1:]
-        if kept and self._backups[0] < kept[0]:
-            backups = (await self._offsite.holdings()).backups
-            await self._offsite.keep_last(sum(each >= kept[0] for each in backups))
-            self._backups = (await self._offsite.holdings()).backups
+    async def _expire(self, history: History) -> None:
+        held = self._held
+        if (kept := held.worth_keeping(history, self._archiver.aged, time.time())) != held.backups:
+            await self._offsite.keep(kept, held.backups)
+            await self._audit(history)

@@ -12,9 +12,15 @@ class ArchiveState(msgspec.Struct, frozen=True, kw_only=True):
     newest: str = ""
     """The label of its last backup."""
     size: int = 0
+    days: float = 0.0
+    """Its `archive_days`."""
+    aged: int = 0
+    """A place that the log had reached at least that long ago."""
     failure: str = ""
     """Why it falls behind, if it does. It names no address and no file."""
     repairing: bool = False
+    unsearched: bool = False
+    """Whether the last repair failed, so that the archive may yet have rows that it did not bring back."""
     missing: int = 0
     """How many lost rows the last repair could not bring back."""
     answered: tuple[str, ...] = ()
@@ -25,7 +31,7 @@ class ArchiveState(msgspec.Struct, frozen=True, kw_only=True):
             f"The archive of {node} is failing: {self.failure}.": self.failure,
             f"The store has lost rows, and {node} is bringing them back from its archive.": self.repairing,
             f"The archive of {node} cannot bring back every lost row: {self.missing:,} are missing.": (
-                self.missing and not self.repairing
+                self.missing and not (self.repairing or self.unsearched)
             ),
         }
         return [sentence for sentence, holds in found.items() if holds]

@@ -1,0 +1,167 @@
+"""An archive as a restore reads it, and the scratch database that replays its log."""
+
+import contextlib
+import math
+import shutil
+import tempfile
+import time
+from collections.abc import AsyncIterator, Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+
+from enbanc.replica.archive import copies, moments
+from enbanc.replica.archive.backrest import spare
+from enbanc.replica.archive.catalog import INFO, Backup, Catalog
+from enbanc.replica.archive.failures import Hindrance, NoRoom
+from enbanc.replica.archive.location import Location, locate
+from enbanc.replica.archive.moments import Commit
+from enbanc.replica.archive.offsite import Offsite
+from enbanc.replica.archive.plan import Plan, parts_in
+from enbanc.replica.archive.repository import FOLDER
+from enbanc.replica.election.timelines import SEGMENT, History, format_lsn, parse_name
+from enbanc.replica.postgres.installed import postgres_for
+from enbanc.replica.postgres.programs import ProgramFailed, Programs
+from enbanc.store.backup.scratch import draft_folder
+from enbanc.store.backup.stamps import when
+from enbanc.store.database import Reader
+from enbanc.wire.identity.authority import archive_key
+
+_REPLAYED = """SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint,
+                      extract(epoch FROM pg_last_xact_replay_timestamp())::float"""
+_NOT_REACHED = "recovery ended before configured recovery target was reached"
+
+Target = Commit | float | None
+"""The last commit to replay, the moment after which the first is left out, or the end of the log."""
+
+
+class Archive:
+    def __init__(self, offsite: Offsite, programs: Programs, data: Path, held: Catalog, history: History):
+        self._offsite = offsite
+        self._programs = programs
+        self._data = data
+        self._held = held
+        self._history = history
+        self._plan = Plan.of(held, history)
+        self._last_files: list[Path] = []
+        """Of the log after the archive's whole files."""
+        self._end: float = 0
+        """A replay of all the log must come to this place."""
+
+    async def gather_end(self, node: Path | None) -> None:
+        plan, history = self._plan, self._history
+        names = *self._held.log, *(part.file for part in parts_in(self._held))
+        if any(int(name[:8], 16) > history.timeline for name in names):
+            raise Hindrance("the history of its last timeline is missing")
+        tail = await self._offsite.tail(plan)
+        if tail:
+            self._last_files = [self._data.with_name(history.file(plan.whole))]
+            self._last_files[0].write_bytes(tail.ljust(SEGMENT, b"\0"))
+        # A whole file may end within a record.
+        self._end = plan.whole + len(tail) if tail else plan.whole - SEGMENT + 1
+        if len(tail) < plan.listed or (node and not self._take_own_log(node / "postgres" / "pg_wal")):
+            self._end = math.inf
+
+    def _take_own_log(self, folder: Path) -> bool:
+        """What the node has yet to archive. False if that does not follow on from its archive."""
+        lsn = self._plan.whole
+        while (file := folder / self._history.file(lsn)).exists():
+            self._last_files.append(file)
+            lsn += SEGMENT
+        own = [parse_name(each.name) for each in folder.glob("[0-9A-F]" * 24)]
+        joined = self._last_files or (folder / self._history.file(lsn - SEGMENT)).exists()
+        return all(on <= self._history.timeline and (joined or number * SEGMENT < lsn) for on, number in own)
+
+    def backups_for(self, target: Target) -> list[Backup]:
+        """The best first. The log leads to the same place from each."""
+        if not (usable := self._held.usable(self._history)):
+            raise Hindrance("it has no complete backup with its log")
+        if isinstance(target, Commit):
+            usable = [each for each in usable if each.stop <= target.lsn]
+        elif target is not None:
+            misdated = [each for each in usable if each.is_misdated(time.time())]
+            if not (earlier := [each for each in usable if each.ended_by <= target] or misdated):
+                raise Hindrance(f"it goes back only to {when(usable[0].ended_by)}")
+            usable = earlier
+        return sorted(usable, key=lambda each: (each.damaged, -each.start))
+
+    @contextlib.asynccontextmanager
+    async def replayed(self, backup: Backup, target: Target) -> AsyncIterator[tuple[Reader, float]]:
+        """The database, and the moment of its last commit."""
+        data = self._data
+        shutil.rmtree(data, ignore_errors=True)
+        if backup.restored_size > spare(data.parent):
+            raise NoRoom
+        await self._offsite.unpack(backup, self._history.timeline, data, "--process-max=4", *_options(target))
+        for file in self._last_files:
+            shutil.copyfile(file, data / "pg_wal" / file.name)
+        self._programs.hand_over(data / "pg_wal")
+        try:
+            with _socket_folder(self._programs) as sockets:
+                async with copies.serving(self._programs, data, sockets) as copy:
+                    [(replayed, moment)] = await copy.read(_REPLAYED)
+                    moment = moment or backup.began_at
+                    if target is None and replayed < self._end:  # PostgreSQL takes a gap for the end.
+                        raise Hindrance(
+                            f"its log cannot be read beyond {when(moment)}, though there is more. "
+                            "Try again, or give the rest up by naming that moment with --at"
+                        )
+                    yield copy, moment
+        except ProgramFailed as error:
+            if target is not None and _NOT_REACHED in str(error):
+                at = target.at if isinstance(target, Commit) else target
+                raise Hindrance(f"its log does not reach {when(at)}. For its end, leave --at out") from None
+            raise
+
+    async def last_commit(self, at: float) -> Commit | None:
+        """The one with the latest stamp up to that moment. It reads all the log, after a first replay."""
+        first = min(each.stop for each in self._held.usable(self._history))
+        (folder := self._data.with_name("read")).mkdir(exist_ok=True)
+        last_files, found = {file.name: file for file in self._last_files}, list[Commit]()
+        for lsn in range(first - first % SEGMENT, self._plan.whole + len(last_files) * SEGMENT, SEGMENT):
+            file = folder / self._history.file(lsn)
+            if file.name in last_files:
+                shutil.copyfile(last_files[file.name], file)
+            self._programs.hand_over(folder)
+            with contextlib.suppress(ProgramFailed):  # No replay gets past such a file, and says so.
+                if file.exists() or await self._offsite.get(file):
+                    commits = await moments.commits(self._programs, postgres_for(self._data), file)
+                    found += sorted(each for each in commits if each.at <= at and each.lsn >= first)[-1:]
+            file.unlink(missing_ok=True)
+        return max(found, default=None)
+
+
+@contextlib.asynccontextmanager
+async def opened(location: Location, key: Path | None) -> AsyncIterator[Archive]:
+    secret = node = None
+    if location.folder and (location.folder / FOLDER / INFO).exists() and not key:
+        node, location = location.folder, locate(str(location.folder / FOLDER))
+    elif not (key and (secret := archive_key(key))):
+        raise Hindrance("--key must name the authority's folder, or the identity folder of a store node")
+    with draft_folder(Path(tempfile.gettempdir())) as work:
+        programs = Programs(work, data := work / "postgres", needed=location.paths)
+        programs.hand_over(work.parent)
+        offsite = Offsite(programs, work, location)
+        offsite.configure(offsite.options(secret))
+        if not (history := (await offsite.holdings()).history):
+            raise Hindrance("there is no archive")
+        archive = Archive(offsite, programs, data, await offsite.catalog(), history)
+        await archive.gather_end(node)
+        yield archive
+
+
+def _options(target: Target) -> tuple[str, ...]:
+    if target is None:
+        return ()
+    if isinstance(target, Commit):
+        kind, value = "lsn", format_lsn(target.lsn)
+    else:
+        kind, value = "time", datetime.fromtimestamp(target, UTC).strftime("%Y-%m-%d %H:%M:%S.%f+00")
+    return f"--type={kind}", f"--target={value}", "--target-action=promote"
+
+
+@contextlib.contextmanager
+def _socket_folder(programs: Programs) -> Iterator[Path]:
+    """A socket's path must be short, which $TMPDIR may not be."""
+    with tempfile.TemporaryDirectory(prefix="enbanc-", dir="/tmp") as folder:
+        programs.hand_over(Path(folder))
+        yield Path(folder)
