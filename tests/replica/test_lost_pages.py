@@ -47,7 +47,22 @@ async def rig(trio: Trio, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
     await (await open_store(trio.address)).close()
     await trio.drop_tables()
     async with rig_on(trio.address, tokenizer) as made:
+        reporting = asyncio.create_task(report_fitness(made))
         yield made
+        reporting.cancel()
+
+
+async def report_fitness(rig: Rig) -> None:
+    """As a coordinator does. If the store stalls beside a mute or fit one, a gateway counts as cut off."""
+    while True:
+        read = asyncio.create_task(rig.store.registry.coordinators())
+        try:
+            while (await asyncio.wait([read], timeout=0.25))[1]:
+                rig.puppet.report([], fit=False)
+        finally:
+            read.cancel()
+        rig.puppet.report([], fit=not read.exception())
+        await asyncio.sleep(0.25)
 
 
 async def populate(rig: Rig) -> tuple[list[Read], list[str]]:

@@ -20,7 +20,7 @@ from enbanc.replica.archive.state import OffsiteState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.timelines import SEGMENT, History, file_name
 from enbanc.replica.health.status import survey
-from enbanc.store import Unavailable, open_store
+from enbanc.store import StoreError, Unavailable, open_store
 from enbanc.store.postgres.servers import dial, parse_address
 from enbanc.wire.identity.authority import Authority, archive_key
 from enbanc.wire.identity.credentials import Role
@@ -125,6 +125,13 @@ async def test_a_bucket_has_all_but_the_last_seconds_after_an_outage_and_a_failo
 
         trio.start()  # With the same settings, these must leave the archive alone.
         await shipped(trio.address, lambda state: "another store's history" in state.failure)
+        status, shown = await restore(trio, address, trio.address)
+        assert status == 1 and "give this one a new place" in shown
+        trio.kill()
+        for file in tmp_path.glob("?.toml"):  # noqa: ASYNC240
+            file.write_text(file.read_text().replace("/history/enbanc", "/history/new"))
+        trio.start()
+        await trio.healthy()
         other = Authority.create(tmp_path / "other").folder
         status, shown = await command("restore", address, "--key", str(other), "--store", trio.address)
         assert status == 1 and "not encrypted with this authority's key" in shown and "operator:" not in shown
@@ -210,11 +217,19 @@ async def test_old_disks_leave_an_archive_that_has_more_alone(tmp_path: Path, di
         trio.start()
         await shipped(trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure)
         status, shown = await command("status", "--store", trio.address)
+        with pytest.raises(StoreError):
+            async with await open_store(trio.address, patience_s=2) as store:
+                await store.registry.put("note", b"never shipped")
         trio.kill()
         assert (await restore(trio, folder, tmp_path / "store.db"))[0] == 0
         async with await open_store(tmp_path / "store.db") as store:
             assert await store.registry.get("note") == b"new"
         assert status == 1 and "it has commits that this store lacks" in shown
+
+        shutil.rmtree(folder)
+        folder.mkdir()
+        trio.start()
+        await commit(b"in a new place")
 
 
 def _last_backup(repository: Path) -> str:

@@ -19,6 +19,8 @@ from tests.replica.test_offsite import restore, restored_until, shipped
 from tests.replica.test_pages import PAGE, overwritten
 from tests.replica.test_rejoining import superuser
 from tests.replica.trio import Trio, until
+from tests.store.samples import ROSTER, tokens
+from tests.store.test_repair import TEXT, written
 from tests.upgrade.releases import unpack
 
 pytestmark = pytest.mark.heavy
@@ -248,3 +250,21 @@ async def test_a_nodes_folder_gives_the_log_that_its_archive_had_yet_to_take(tmp
             file.unlink()  # as more log would have made PostgreSQL do
         status, shown = await command("restore", str(node), "--store", str(tmp_path / "short.db"))
         assert status == 1 and "cannot be read beyond" in shown
+
+
+async def test_rows_are_not_written_off_while_the_archive_cannot_be_searched(tmp_path: Path) -> None:
+    with Trio(tmp_path) as trio:
+        await trio.archived()
+        bundles = {file: file.read_bytes() for file in tmp_path.glob("node */archive/backup/*/*F/bundle/1")}
+        for file in bundles:
+            file.write_bytes(b"")
+        async with await open_store(trio.address) as store:
+            await store.rosters.add(ROSTER)
+            session = await written(store)
+            await store.database.write("DELETE FROM pages")
+            status, shown = await command("repair", "--store", trio.address, "--write-off")
+            assert status == 1 and "could not be searched" in shown
+            for file, content in bundles.items():
+                file.write_bytes(content)
+            assert (await command("repair", "--store", trio.address))[0] == 0
+            assert await tokens(store, session) == TEXT

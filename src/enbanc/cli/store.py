@@ -12,7 +12,7 @@ from enbanc.cli.node import configured, serve
 from enbanc.cli.store_options import Address, counting, moment, tidily
 from enbanc.cli.undelete import undelete
 from enbanc.replica.archive import restoring
-from enbanc.replica.archive.requests import repair_from_archive
+from enbanc.replica.archive.requests import repair_from_archive, require_own_place
 from enbanc.replica.config import StoreConfig, member_name
 from enbanc.replica.election import changes
 from enbanc.replica.health.fitness import problems
@@ -138,6 +138,7 @@ def restore(
         elif at is not None or key:
             raise StoreError(f"--at and --key are for an archive, and {source} is no folder or bucket")
         elif removals or revive_deleted:
+            tidily(require_own_place(store))
             work = backups.restore(Path(source), store, removals=removals, progress=progress)
         else:
             raise StoreError(
@@ -197,12 +198,15 @@ def repair_(
 
     The replicated store first tries its own archive.
     """
+    searched = True
     if is_replicated(store):
         typer.echo("Waiting for the primary to check the store and search its archive.")
-        tidily(repair_from_archive(store))
+        searched = tidily(repair_from_archive(store))
     merges = [tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
     typer.echo(f"Losses made good: {sum(each.restored for each in merges):,}.")
     missing = merges[-1].missing
+    if missing and not searched:
+        _conclude(missing, "The archive may have them, but could not be searched: see the primary's log.")
     if missing and write_off:
         for loss in tidily(repair.write_off(store)):
             typer.echo(f"Given up: {loss}")

@@ -11,7 +11,7 @@ import asyncpg
 import structlog
 from msgspec.structs import replace
 
-from enbanc.replica.archive import landmarks
+from enbanc.replica.archive import landmarks, writes
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.copies import Copies
 from enbanc.replica.archive.failures import Hindrance
@@ -100,6 +100,8 @@ class Repairer:
             with contextlib.suppress(StoreError, *LOST):
                 admin = await dial(node, identity, "postgres", database="enbanc")
                 try:
+                    if not self._config.offsite:
+                        await writes.allow(admin)
                     await admin.add_listener(CHANNEL, lambda *notice: self._requests.add(notice[-1]))
                     async with closing(PostgresDatabase(Servers([node], identity), few=True)) as database:
                         while True:

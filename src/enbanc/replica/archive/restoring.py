@@ -8,6 +8,7 @@ from enbanc.replica.archive import replaying
 from enbanc.replica.archive.failures import Hindrance, NoRoom
 from enbanc.replica.archive.location import locate
 from enbanc.replica.archive.moments import Commit
+from enbanc.replica.archive.requests import require_own_place
 from enbanc.replica.postgres.programs import ProgramFailed
 from enbanc.store import Damaged, StoreError
 from enbanc.store.backup import backups
@@ -48,6 +49,7 @@ async def restore(
 
     async with filling(store) as target:
         await target.require_vacant()
+    await require_own_place(store)
     try:
         async with replaying.opened(location, key) as opened:
             return await _fill_from(opened, at, fill)

@@ -14,13 +14,14 @@ from typing import NoReturn
 
 import structlog
 
+from enbanc.replica.archive import writes
 from enbanc.replica.archive.archiver import VERIFYING, Archiver
 from enbanc.replica.archive.catalog import Backup, Catalog
 from enbanc.replica.archive.failures import Failures, Hindrance
 from enbanc.replica.archive.location import locate
 from enbanc.replica.archive.offsite import Holdings, Offsite
 from enbanc.replica.archive.plan import Part, Plan
-from enbanc.replica.archive.state import OffsiteState
+from enbanc.replica.archive.state import FOREIGN, OffsiteState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
 from enbanc.replica.election.timelines import SEGMENT, History
@@ -41,8 +42,7 @@ _SPARED = 30
 _COMMIT = "SELECT (pg_logical_emit_message(true, 'enbanc', '') - '0/0')::bigint"
 _MISMATCH = 28
 """pgBackRest's status for the repository of another database."""
-_FOREIGN = "it holds another store's history, so give this one a new place"
-_AHEAD = "it has commits that this store lacks, so restore from it, or give this store a new place"
+_AHEAD = "it has commits that this store lacks, so writes are stopped: restore from it, or name a new place"
 _REACHING, _AUDITING, _BACKING_UP = "reaching it", "checking it", "a backup to it"
 
 log = structlog.get_logger()
@@ -148,11 +148,13 @@ class Shipper:
             await self._offsite.claim()
         except ProgramFailed as error:
             if error.status == _MISMATCH:
-                raise Hindrance(_FOREIGN) from None
+                raise Hindrance(FOREIGN) from None
             if not self._history:  # Otherwise a backup may hold its lock.
                 raise
         if not (held.leads_to(history := place.history) and await self._inherits(held, history)):
+            await writes.stop(admin)
             raise Hindrance(_AHEAD)
+        await writes.allow(admin)
         self._begun = history
         if history != held.history:
             await self._push_history(history)

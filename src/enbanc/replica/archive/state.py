@@ -4,6 +4,7 @@ import msgspec
 
 MOST_BEHIND_S = 10.0
 """What the loss of every node may cost."""
+FOREIGN = "it holds another store's history, so give this one a new place"
 
 
 class ArchiveState(msgspec.Struct, frozen=True, kw_only=True):
