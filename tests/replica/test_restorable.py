@@ -13,7 +13,7 @@ import pytest
 
 from enbanc.lab.chaos.machine import Shim
 from enbanc.replica.health.status import survey
-from enbanc.store import open_store
+from enbanc.store import StoreError, open_store
 from tests.replica.test_archive import command, fill_log
 from tests.replica.test_offsite import restore, restored_until, shipped
 from tests.replica.test_pages import PAGE, overwritten
@@ -268,3 +268,20 @@ async def test_rows_are_not_written_off_while_the_archive_cannot_be_searched(tmp
                 file.write_bytes(content)
             assert (await command("repair", "--store", trio.address))[0] == 0
             assert await tokens(store, session) == TEXT
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-34: no election waits for it")
+async def test_old_disks_confirm_nothing_before_the_archive_has_been_read(tmp_path: Path, far: Path) -> None:
+    with Trio(tmp_path, offsite=str(far)) as trio:
+        await note(trio, "old")
+        trio.snapshot(standby := (await trio.healthy())[1])
+        await note(trio, "new")
+        trio.kill()
+        for index in range(3):
+            trio.swap_disk(index, "old" if index == standby else "empty")
+        far.rename(tmp_path / "unmounted")
+        trio.start()
+        await trio.healthy()
+        with pytest.raises(StoreError):
+            async with await open_store(trio.address) as store:
+                await store.registry.put("note", b"never shipped")

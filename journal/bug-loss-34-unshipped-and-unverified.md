@@ -1,0 +1,16 @@
+# LOSS-34: a store confirmed what it could never ship, and no archive was verified
+
+**Found by** a model that read 988ffa1c and its journal. **Partly fixed.**
+
+**How it showed.** A store that was restored with the old `offsite`, or went on from old disks, served with only a line in its status. A rotten file was found by the restore that needed it.
+
+**Cause.** Shipping waits for nothing and nothing waits for it, and no archive was ever read back.
+
+**Fix.** A restore refuses a store whose place holds another's history. A primary that finds the archive ahead of it makes the store's role read-only, until the place is changed.
+Each archive is read back by `pgbackrest verify` as often as backups are taken. A bad backup then counts as damaged and a bad file of log as missing, and the rules for those replace them.
+
+**Tests.** `test_files_that_rot_are_found_before_they_are_needed`. `test_old_disks_leave_an_archive_that_has_more_alone` and `test_a_bucket_has_all_but_the_last_seconds_after_an_outage_and_a_failover` now also require the refusals.
+
+**Open.** Old disks confirm commits until their primary has read the archive: some seconds, or as long as the place is out of reach. `test_old_disks_confirm_nothing_before_the_archive_has_been_read` shows it. Waiting for the place would make every failover depend on it; waiting only when no node kept its proof has not been tried.
+
+**Cost.** Each archive is read once a day, the off-site one over its link.
