@@ -62,7 +62,7 @@ class Counting(test_twins.Stateful):
 
     def extend(self, handle, prefix, start, states):
         super().extend(handle, prefix, start, states)
-        self.restored -= len(prefix)
+        self.restored -= len(prefix) * bool(start)
 
 
 class Firm(test_twins.Linked):

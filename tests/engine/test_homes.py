@@ -34,6 +34,7 @@ def table(counts, token_s=()):
     return servers
 
 
+@pytest.mark.usefixtures("unchecked")
 def test_a_prompt_is_read_once_at_each_firm_and_homes_line_up():
     rig = Rig((1, 2), servers=4, drafter=MadeUp(9), tuning=NO_COPIES)
     requests = {str(seed): Settings(seed=seed, max_tokens=30, ignore_eos=True) for seed in range(20)}
@@ -95,6 +96,7 @@ def test_sessions_with_one_tag_share_a_home_until_it_is_too_busy():
 
 
 @pytest.mark.parametrize("hangs_up", [False, True], ids=["frozen", "gone"])
+@pytest.mark.usefixtures("unchecked")
 def test_the_others_share_the_sessions_of_a_lost_server_and_are_named_for_them(hangs_up):
     rig = Busy(4, 48, tuning=NO_COPIES)
     lost = {session for session in rig.requests if handle_of(session) in held(rig, 0)}

@@ -35,6 +35,7 @@ def timed(monkeypatch, rig, link, token_s=1e-5):
 
 
 @pytest.mark.parametrize("first", [0, 1, 2])
+@pytest.mark.usefixtures("unchecked")
 def test_when_a_whole_firm_returns_each_session_goes_back_to_its_cache(monkeypatch, first):
     rig = Busy(3, 24, tuning=NO_COPIES)
     rig.rounds(10)
@@ -54,6 +55,7 @@ def test_when_a_whole_firm_returns_each_session_goes_back_to_its_cache(monkeypat
     rig.assert_ends_right()
 
 
+@pytest.mark.usefixtures("unchecked")
 def test_a_server_that_wakes_takes_back_those_that_still_wait_and_no_others(monkeypatch):
     monkeypatch.setattr("enbanc.coordinator.placement.homes._LOPSIDED", 100)
     rig = Busy(3, 24, tuning=NO_COPIES)
@@ -87,6 +89,7 @@ def test_a_server_that_has_restarted_takes_back_only_its_share_of_the_reading(mo
     assert all(len(lost & held(rig, link)) in (3, 4, 5) for link in range(4))
 
 
+@pytest.mark.usefixtures("unchecked")
 def test_a_session_that_one_firm_has_read_again_stays_there_while_it_waits_for_another(monkeypatch):
     monkeypatch.setattr("enbanc.coordinator.placement.homes._LOPSIDED", 100)
     rig = Busy(2, 24, tuning=NO_COPIES)
@@ -146,6 +149,7 @@ def test_sessions_with_no_room_for_a_copy_do_not_wait_for_a_frozen_home():
 
 
 @pytest.mark.parametrize("hangs_up", [False, True], ids=["frozen", "gone"])
+@pytest.mark.usefixtures("unchecked")
 def test_the_others_are_given_equal_amounts_to_read(hangs_up):
     rig = limited(None, tuning=NO_COPIES)
     rig.servers, rig.budgets = 4, {}
@@ -185,6 +189,7 @@ def test_while_a_server_reads_again_the_others_go_on_and_those_that_wait_are_kno
     assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}
 
 
+@pytest.mark.usefixtures("unchecked")
 def test_sessions_that_are_taken_over_go_to_the_servers_that_have_read_them():
     rig = Busy(3, 24, tuning=NO_COPIES)
     before, last = (

@@ -108,7 +108,7 @@ def test_a_server_that_is_asked_nothing_can_still_say_that_it_is_leaving():
 
 def test_every_firm_checks_one_session_in_a_hundred():
     rig, checks = Rig((1,) * 7, servers=2, tuning=NO_COPIES), np.zeros(7)
-    for seed in range(3 * CHECK_EVERY - 1):
+    for seed in range(2 * CHECK_EVERY):
         start(rig, [seed])
         rig.step()
         for link in range(14):

@@ -200,10 +200,10 @@ def test_a_twin_with_room_for_three_sessions_reads_their_texts_and_serves_all_in
     assert rig.reads[1] >= (SESSIONS - 3) * (PROMPT - 1)
 
 
-def test_with_few_sessions_both_score_and_still_only_one_reads():
+def test_with_few_sessions_both_score_and_so_each_reads_for_itself():
     rig = Linked(sessions=3)
     rig.rounds(10)
-    assert sum(rig.reads) < 3 * (PROMPT + 20)
+    assert rig.reads == [3 * (PROMPT - 1)] * 2
     assert len(rig.rounds(2, without=[0])) == len(rig.rounds(2, without=[1])) == 3
     rig.assert_ends_right()
 

@@ -4,7 +4,6 @@ import itertools
 
 import numpy as np
 import pytest
-from structlog.testing import capture_logs
 
 from enbanc.models.base import STRETCH, Stretches
 from enbanc.models.card import ModelError
@@ -62,7 +61,7 @@ def test_a_text_moves_in_16_bits_and_keeps_its_bits(tmp_path, monkeypatch, famil
     np.testing.assert_array_equal(short, home.probabilities(3, TEXT[:42]))
 
 
-def test_open_long_texts_read_their_common_start_once(tmp_path, monkeypatch):
+def test_a_long_text_gains_nothing_from_another_sessions_cache(tmp_path, monkeypatch):
     save_family(tmp_path, "phi3")
     model, rows, run = load_model(tmp_path), [], Machine.run
     parting = np.concatenate([TEXT[: SHORT - 5], TEXT[200:210]])
@@ -71,7 +70,7 @@ def test_open_long_texts_read_their_common_start_once(tmp_path, monkeypatch):
     monkeypatch.setattr(Machine, "run", lambda self, some, own: rows.extend(some) or run(self, some, own))
     model.restore(2, TEXT[:299], [states])
     np.testing.assert_array_equal((model.probabilities(3, parting), model.probabilities(2, TEXT)), right)
-    assert len(rows) == 10 + 2
+    assert len(rows) == len(parting) + SHORT + 2
 
 
 def test_long_texts_keep_to_the_budget_although_their_start_has_two_states(tmp_path, monkeypatch):
@@ -93,23 +92,15 @@ def test_it_passes_the_worker_check(tmp_path, family):
     assert {"same as Transformers", "same from a twin's states"} <= {finding.name for finding in findings}
 
 
-def test_values_too_large_for_float16_are_logged_and_fail_the_check(tmp_path):
-    def logged():
-        with capture_logs() as logs:
-            model = load_model(tmp_path)  # It scores 48 tokens.
-            for size in range(1, 41):
-                model.probabilities(0, TEXT[:size])
-        return [log["tokens"] for log in logs if "clipped" in log["event"]]
-
+def test_a_model_whose_values_never_fit_float16_keeps_them_in_float32(tmp_path):
     network = save_tiny(tmp_path)
-    assert logged() == []
     attention = network.model.layers[0].self_attn
     attention.v_proj.weight *= 2**20
     attention.o_proj.weight /= 2**20
     network.save_pretrained(tmp_path)
-    finding = next(finding for finding in check(tmp_path) if "Transformers" in finding.name)
-    assert "do not fit float16" in finding.detail
-    assert logged() == [48, 64]
+    expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1)
+    assert_close(model := load_model(tmp_path), TEXT, expected)
+    assert model.state_bytes == model.widened().state_bytes
 
 
 def test_dynamic_scaling_never_begins_within_the_context(tmp_path):

@@ -84,7 +84,7 @@ def offers(present, *others):
     model = flat(present)
     model.formers = [flat(name) for name in ("model-a", *others)]
     holdings = Holdings({"folder": model}, 1)
-    assert holdings.models["model-a"] is model.formers[0]
+    assert holdings.models["model-a"]._model is model.formers[0]
     return holdings.offers
 
 
@@ -99,6 +99,7 @@ async def test_an_older_roster_is_served_under_the_former_fingerprint_by_one_mod
     assert await first.got.get() == Serve(1, "model-a")
     twin = await court.join(replace(HELLO, server=1, offers=offers("unclipped")))
     assert "configured otherwise" in (await twin.got.get()).reason
+    await until(lambda: not any(each._errand for each in court.links.servers.values()))
     assert len(court.panel.seats) == 1
     seatable = [[offer.model for offer in court.links.servers["a", n].status().offers] for n in (0, 1)]
     assert seatable == [["clipped", "model-a"], ["unclipped"]]

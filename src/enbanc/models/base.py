@@ -39,6 +39,10 @@ class Stretches(NamedTuple):
     tokens: I32
     rows: Records
 
+    @staticmethod
+    def one(handle: int, prefix: I32, start: int) -> "Stretches":
+        return Stretches(prefix, np.array([(handle, 0, start, len(prefix))], STRETCH))
+
     @property
     def size(self) -> int:
         return int((self.rows["end"] - self.rows["start"]).sum())
@@ -74,6 +78,7 @@ class Model(ABC):
     """How many tokens the caches of all handles can hold together, if there is a limit.
 
     Coordinators open only the sessions that fit, so within it the model must not drop a cache by itself.
+    They leave some room for drafts, which a server's probes use between passes.
     """
     formers: Sequence["Model"] = ()
     """The same model under each other fingerprint that an earlier release gave it, and a roster may have."""
@@ -115,7 +120,10 @@ class Model(ABC):
         self.restore(handle, prefix, [self.save(handle, prefix[:start], 0), states] if start else [states])
 
     def export(self, stretches: Stretches) -> States:
-        """As `save`, for many sessions, and as an array that can be sent."""
+        """As `save`, for many sessions, and as an array that can be sent or parked.
+
+        Its form may be another than that of `save`: it comes back only through `absorb`.
+        """
         return np.concatenate([self.save(*each) for each in stretches.each()])
 
     def absorb(self, stretches: Stretches, states: States) -> None:

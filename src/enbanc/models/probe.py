@@ -4,7 +4,7 @@ import hashlib
 
 import numpy as np
 
-from enbanc.decoding.arrays import ASK, Batch
+from enbanc.decoding.arrays import ASK, I32, Batch
 from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
 
@@ -14,22 +14,37 @@ _HANDLE = 0
 
 
 def probe(model: Model) -> str:
-    """A digest of the model's scores. Call it before the model serves any session; it also warms it."""
+    """A digest of the model's scores. It also warms the model."""
+    return _digest(model, _LENGTHS, _ENTRIES)
+
+
+def short_probe(model: Model) -> str:
+    """The same for one short prefix, which is cheap enough to follow every pass."""
+    return _digest(model, (3,), 64)
+
+
+def probe_text(model: Model) -> I32:
+    """Low ids are the common tokens, and the short period makes the text repeat itself."""
+    places = np.arange(min(max(_LENGTHS), model.context), dtype=np.int32)
+    return (260 + 37 * (places % 11) ** 2) % model.vocabulary.size
+
+
+def _digest(model: Model, lengths: tuple[int, ...], entries: int) -> str:
     vocabulary = model.vocabulary
-    # Low ids are the common tokens, and the short period makes the prefix repeat itself.
-    tokens = (260 + 37 * (np.arange(max(_LENGTHS)) % 11) ** 2) % vocabulary.size
-    asks = np.zeros(len(_LENGTHS), ASK)
+    tokens = probe_text(model)[: max(lengths)]
+    asks = np.zeros(len(lengths), ASK)
     asks["handle"] = _HANDLE
     asks["trunk_size"] = asks["branch"] = 1
-    asks["branch_size"] = np.minimum(_LENGTHS, model.context) - 1
-    asks["k"] = min(_ENTRIES, vocabulary.size)
+    asks["branch_size"] = np.minimum(lengths, model.context) - 1
+    asks["k"] = min(entries, vocabulary.size)
     asks["top_p"] = 1 << 16
     # A digest is pinned to the fingerprint for life, so it must not depend on which tokens may end a text.
     banned = tuple(sorted(vocabulary.banned + vocabulary.more_eos))
-    lists = with_bans(model, banned).score(Batch(tokens.astype(np.int32), asks))
-    model.forget(_HANDLE)
-    digest = hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes())
-    return digest.hexdigest()[:32]
+    try:
+        lists = with_bans(model, banned).score(Batch(tokens, asks))
+        return hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes()).hexdigest()[:32]
+    finally:
+        model.forget(_HANDLE)
 
 
 def score_one_token(model: Model) -> None:

@@ -186,6 +186,8 @@ class Notice(msgspec.Struct, tag=5):
     """Why a server is not being used, for the firm's own log."""
 
     reason: str
+    successors: dict[_Name, _Name] = {}
+    """Where several of its models have one former fingerprint, the present one of the model that is meant."""
 
 
 class Enrol(msgspec.Struct, tag=6):

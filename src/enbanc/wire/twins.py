@@ -21,6 +21,7 @@ PIPES = 3
 PIPE_MARK = b"P"
 """A pipe's first byte, before TLS, whose own first byte is never this."""
 TICKET_BYTES = 16
+PLAIN_NUMBERS = r"^[<>|][fiu]\d$"
 
 WANT = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4"), ("afresh", "?")])
 """Send this session's states from `start` on, as they come, or with `NONE` stop. The slot is the asker's.
@@ -60,7 +61,7 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     serial: Annotated[int, Meta(ge=0)]
     """Of the last work that the sender had. Until the receiver has that, it may not know the tokens."""
     runs: bytes
-    dtype: Annotated[str, Meta(pattern=r"^[<>|][fiu]\d$")]
+    dtype: Annotated[str, Meta(pattern=PLAIN_NUMBERS)]
     shape: tuple[Count, ...]
     """Of `states`. The first axis is the token."""
     states: _Buffer
@@ -68,6 +69,10 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     """Injected: how long it queues for its sender's port."""
     piped: Count = 0
     """If above 0, `states` are sent empty, and this many bytes come on the next pipe in turn."""
+    digest: int | None = None
+    """Of `states` as the model gave them. Releases up to 0.4 send none."""
+    as_bytes: bool = False
+    """Whether the elements are no plain numbers, and the last axis has the bytes of each."""
 
 
 class Beat(msgspec.Struct, tag=2, omit_defaults=True):

@@ -16,6 +16,7 @@ from enbanc.models.offers import offers_of
 from enbanc.wire.link import MAX_MODELS, Offer
 from enbanc.worker.pool import Limits, Pool, Pooled
 from enbanc.worker.threads import guarded
+from enbanc.worker.watched import Watched
 
 _UNUSED_S = 5.0
 """How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
@@ -29,6 +30,7 @@ class _Held(NamedTuple):
     """One for each of its fingerprints, the present one first."""
     models: dict[str, Model]
     pools: dict[str, Pool]
+    watched: dict[str, Watched]
 
 
 class Holdings:
@@ -39,6 +41,8 @@ class Holdings:
         self._needed_at: dict[str, float] = {}
         self._failed_at: dict[str, float] = {}
         self._complaint = ""
+        self.successors: dict[str, str] = {}
+        """As in a coordinator's `Notice`."""
 
     @classmethod
     def load(
@@ -57,18 +61,39 @@ class Holdings:
 
     @property
     def models(self) -> dict[str, Model]:
-        """By fingerprint. If two folders hold one model, the earlier serves."""
-        return {name: model for held in reversed(self._held.values()) for name, model in held.models.items()}
+        """By fingerprint."""
+        return {name: self._held[folder].models[name] for name, folder in self.folders.items()}
+
+    @property
+    def folders(self) -> dict[str, str]:
+        """The one that serves under each fingerprint: the one that is meant, or else the earliest."""
+        offers = [(offer, folder) for folder, held in reversed(self._held.items()) for offer in held.offers]
+        return {offer.model: folder for offer, folder in sorted(offers, key=lambda x: self._is_meant(x[0]))}
 
     @property
     def offers(self) -> list[Offer]:
-        """The oldest fingerprints come last, since a link ends if it is sent more than it allows."""
-        ages = {offer: age for held in self._held.values() for age, offer in enumerate(held.offers)}
-        return sorted(ages, key=ages.__getitem__)[: 2 * MAX_MODELS]
+        """The oldest fingerprints come last, since a link ends if it is sent more than it allows.
+
+        Of those with one fingerprint, the first is the one that serves.
+        """
+        folders = self.folders
+        ranked = [
+            ((folders[offer.model] != folder, age), offer)
+            for folder, held in self._held.items()
+            for age, offer in enumerate(held.offers)
+        ]
+        return list(dict.fromkeys(offer for _, offer in sorted(ranked, key=lambda x: x[0])))[: 2 * MAX_MODELS]
 
     def pool(self, fingerprint: str) -> Pool | None:
         """The budget of the model that serves under a fingerprint, if it has one."""
-        return next((x.pools.get(fingerprint) for x in self._held.values() if fingerprint in x.models), None)
+        pools = {folder: x.pools[fingerprint] for folder, x in self._held.items() if fingerprint in x.pools}
+        return pools.get(self.folders[fingerprint]) if pools else None
+
+    def prove(self, *, fully: bool = False) -> None:
+        """As `Watched.prove`, for every model. It runs on the models' thread."""
+        for held in list(self._held.values()):
+            for name, watched in held.watched.items():
+                watched.prove(held.models[name], fully=fully)
 
     async def follow(self, listed: Callable[[], Sequence[str]], in_use: Set[str] | None, now: float) -> None:
         """Drop the unlisted models that no roster needs, and load one that is newly listed.
@@ -105,18 +130,21 @@ class Holdings:
         else:
             _log.info("model loaded", model=held.offers[0].model, folder=folder)
 
+    def _is_meant(self, offer: Offer) -> bool:
+        return self.successors.get(offer.model) == offer.successor
+
     def _open(self, folder: str) -> _Held:
         return guarded(lambda: self._hold(load_model(Path(folder))))
 
     def _hold(self, model: Model) -> _Held:
         """Fingerprints whose states have another size have caches of their own, as a second model would."""
-        held, pools = _Held([], model.by_fingerprint(), {}), dict[int, Pool]()
-        for name, each in model.by_fingerprint().items():
+        held, pools = _Held([], {}, {}, {}), dict[int, Pool]()
+        for offer in offers_of(model, self._coordinators):
+            name = offer.model
+            held.models[name] = held.watched[name] = each = Watched(model.by_fingerprint()[name], offer.probe)
             if pool := self._limits.pool(each):
                 held.pools[name] = pool = pools.setdefault(each.state_bytes, pool)
                 held.models[name] = Pooled(each, pool)
-        for offer in offers_of(model, self._coordinators):
-            pool = held.pools.get(offer.model)
             held.offers.append(
                 replace(offer, open_tokens=pool.whole // self._coordinators) if pool else offer
             )

@@ -68,16 +68,20 @@ from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
 from enbanc.worker.record import DisclosureLog
+from enbanc.worker.retrial import require_as_new
 from enbanc.worker.scorer import Scorer, warm
 from enbanc.worker.status.timesheet import Timesheet
 from enbanc.worker.status.watch import Watch
 from enbanc.worker.testimony import give_testimony
 from enbanc.worker.twins.network import Twins
+from enbanc.worker.watched import Unsound
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
 _RESTING_TURNS = 1 + round(link.REST_S / _REPORT_S)
 _FOLLOW_S = 1.0
+_PROBE_S = 10.0
+"""How often all the probes are scored, busy or idle. A short one follows every pass."""
 _LEASE_S = 0.05
 _QUIET_S = 3.0
 """A coordinator that has been silent for this long keeps only the room that no other wants."""
@@ -126,7 +130,7 @@ class Worker:
         self.twins = Twins(
             config, self.scorer.exchange, self._tell, self.asked.set, lambda: bool(self.scorer.homes)
         )
-        self._pacer = Pacer(config)
+        self._pacer = Pacer(config, holdings.prove)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = ServerReport()
         self._long_pass_until = 0.0
@@ -146,7 +150,7 @@ class Worker:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
             jobs += [self._follow_settings(), self._leases(), self.twins.run(self.credentials)]
-            jobs += [self.dialler.run(lambda: Uplink(self)), Watch(self, self._report).run()]
+            jobs += [self.dialler.run(lambda: Uplink(self)), Watch(self, self._report).run(), self._probes()]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
@@ -176,13 +180,18 @@ class Worker:
 
     async def _follow_settings(self) -> NoReturn:
         while True:
-            await asyncio.sleep(until_tick(_FOLLOW_S))
             before = self.holdings.offers
+            await asyncio.sleep(until_tick(_FOLLOW_S))
             await self.holdings.follow(self._listed, self._in_use(), time.monotonic())
             if self.holdings.offers != before:
                 self.caches.keep_only(self.holdings.models.keys())
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
+
+    async def _probes(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(until_tick(_PROBE_S))
+            await self._pacer.aside(partial(self.holdings.prove, fully=True))
 
     async def _leases(self) -> NoReturn:
         told: dict[int, Lease] = {}
@@ -280,7 +289,14 @@ class Worker:
         try:
             work = partial(give_testimony, self.holdings.models[summons.model], summons)
             effort = reading(0, len(varint.unpack(summons.prefix)))
-            uplink.send(await self._pacer.run(work, effort, self._pacer.now()))
+            testimony = await self._pacer.run(work, effort, self._pacer.now())
+            if summons.retrial:  # No pass runs meanwhile, however soon the operator trusts this server.
+                await require_as_new(self.holdings.folders[summons.model], summons, testimony)
+                _log.info("a new process scores the disputed position as this one does")
+            else:
+                uplink.send(testimony)
+        except Unsound:
+            raise
         except Exception as error:  # The error's message may quote the text.
             _log.error("a disputed position could not be scored", error=type(error).__name__)
 
@@ -425,7 +441,8 @@ class Uplink(Channel[ToWorker]):
                 self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
                 if message.clock is not None and trip_s < self._round_trip_s + _PROMPT_ECHO_S:
                     worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
-            case Notice(reason):
+            case Notice(reason, successors):
+                worker.holdings.successors |= successors
                 if worker.notices.get(self.identity.name) != reason:
                     _log.error("not in use", by=self.identity.name, reason=reason)
                 worker.notices[self.identity.name] = reason
@@ -434,8 +451,8 @@ class Uplink(Channel[ToWorker]):
                     for uplink in worker.connections - {self}:
                         uplink.send(message)
                     worker.accusations.hold(message)
-                    if worker.scorer.exchange.taken:  # Some may rest on that server's states.
-                        worker.caches.forget_sessions()
+                    if worker.scorer.exchange.taken or message.server == worker.config.server:
+                        worker.caches.forget_sessions()  # Some may rest on that server's states.
             case Recorded(accused):
                 worker.accusations.drop(accused)
             case Revocations(pem):

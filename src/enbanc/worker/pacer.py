@@ -21,8 +21,9 @@ _LATEST = 9
 class Pacer:
     """With nothing injected, a pass takes just its real compute time."""
 
-    def __init__(self, config: WorkerConfig) -> None:
-        self._config = config
+    def __init__(self, config: WorkerConfig, prove: Callable[[], None] = lambda: None) -> None:
+        """`prove` follows each piece of work, whose result is lost if it raises."""
+        self._config, self._prove = config, prove
         self._random = random.Random(config.stall_seed)
         self._thread = ThreadPoolExecutor(1, "pass")
         self._frozen_s = 0.0
@@ -47,7 +48,7 @@ class Pacer:
         end = started + config.pass_ms / 1e3 + effort.lasts_s(self._each_s)
 
         def paced() -> _Result:
-            result = guarded(work)
+            result = self._proven(work)
             self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
             return result
 
@@ -68,7 +69,7 @@ class Pacer:
 
     async def aside(self, work: Callable[[], None]) -> None:
         """Do work that runs no token through the model, on the thread that the passes use."""
-        await asyncio.get_running_loop().run_in_executor(self._thread, guarded, work)
+        await asyncio.get_running_loop().run_in_executor(self._thread, self._proven, work)
 
     async def stall_at_random(self) -> None:
         """Freeze `stalls_per_s` times a second on average, busy or idle."""
@@ -79,6 +80,11 @@ class Pacer:
                 await asyncio.sleep(wait)
             self._freeze()
             await asyncio.sleep(0)
+
+    def _proven(self, work: Callable[[], _Result]) -> _Result:
+        result = guarded(work)
+        guarded(self._prove)
+        return result
 
     def _sleep_until(self, end: float) -> None:
         while (wait := end - self.now()) > 0:

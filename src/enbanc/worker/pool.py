@@ -3,15 +3,20 @@
 Leases and `parking.py` see to it that this seldom has to act by itself. When it does, the text that gives way
 is parked, or else read again if it is needed, which changes no score. Only a text that is longer than the
 whole budget exceeds it, and alone.
+
+Where there is parking, every state outside the model has one form: `export` gives it, and `absorb` takes it.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
-from enbanc.models.base import STRETCH, Model, Saved, States, Stretches
+from enbanc.models.base import Model, Saved, States, Stretches
+from enbanc.worker import containment
+from enbanc.worker.seals import Sealed
 
 _PARKING = 3 / 4
 """The share of the prefix cache that open sessions may take."""
@@ -19,13 +24,13 @@ _PARKING = 3 / 4
 
 class _Parked(NamedTuple):
     text: I32
-    parts: list[States]
+    parts: list[Sealed]
     """Joined, they have a row for each token."""
 
     def has(self, prefix: I32) -> bool:
         return np.array_equal(self.text[: len(prefix)], prefix)
 
-    def between(self, start: int, end: int) -> list[States]:
+    def between(self, start: int, end: int) -> list[Sealed]:
         if (start, end) == (0, len(self.text)):
             return self.parts
         found, first = [], 0
@@ -37,6 +42,10 @@ class _Parked(NamedTuple):
 
 
 _NOTHING = _Parked(np.zeros(0, np.int32), [])
+
+
+def _opened(parts: list[Sealed]) -> States:
+    return np.concatenate([part.opened() for part in parts])
 
 
 class Pool:
@@ -64,19 +73,20 @@ class Pool:
         while self._held > self.tokens and len(self._texts) > len(texts):
             self.park(*next(iter(self._texts.items())))
         for handle in texts.keys() & self._parked.keys():
-            try:
-                self._model.restore(handle, *self._parked.pop(handle))
-            except Exception:  # Half-copied states must never be scored from.
-                self._model.forget(handle)
-                raise
+            if not containment.attempt("unpark", partial(self._bring_back, handle)):
+                self._model.forget(handle)  # Half-copied states must never be scored from.
+
+    def _bring_back(self, handle: int) -> None:
+        text, parts = self._parked.pop(handle)
+        self._model.absorb(Stretches.one(handle, text, 0), _opened(parts))
 
     def park(self, handle: int, text: I32) -> None:
         """Take the cache of a text out of the model. It is dropped if there is no parking."""
         if handle not in self._texts:
             return
         try:
-            whole = Stretches(text, np.array([(handle, 0, 0, len(text))], STRETCH))
-            parts = [self._model.export(whole)] if self.parking and len(text) else []
+            whole = Stretches.one(handle, text, 0)
+            parts = [Sealed.of(self._model.export(whole))] if self.parking and len(text) else []
         finally:
             self.forget(handle)
         if parts:
@@ -86,15 +96,14 @@ class Pool:
         """The states of `prefix[start:]`, if they are parked."""
         parked = self._parked.get(handle)
         if parked and start < len(prefix) and parked.has(prefix):
-            return np.concatenate(parked.between(start, len(prefix)))
+            return _opened(parked.between(start, len(prefix)))
         return None
 
-    def add_parked(self, handle: int, prefix: I32, start: int, states: Sequence[Saved]) -> bool:
+    def add_parked(self, handle: int, prefix: I32, start: int, states: Sequence[States]) -> bool:
         """Keep the states of `prefix[start:]` outside the model, unless it holds the handle or must read."""
         parked = self._parked.get(handle, _NOTHING)
-        arrays = all(isinstance(each, np.ndarray) for each in states)
-        if done := bool(self.parking and arrays and handle not in self._texts and parked.has(prefix[:start])):
-            self._parked[handle] = _Parked(prefix, [*parked.between(0, start), *states])
+        if done := bool(self.parking and handle not in self._texts and parked.has(prefix[:start])):
+            self._parked[handle] = _Parked(prefix, [*parked.between(0, start), *map(Sealed.of, states)])
         return done
 
     def forget(self, handle: int) -> None:
@@ -169,8 +178,8 @@ class Pooled(Model):
         self._pool.forget(handle)
 
     def save(self, handle: int, prefix: I32, start: int) -> Saved:
-        if (states := self._pool.parked(handle, prefix, start)) is not None:
-            return states
+        if self._pool.parking:
+            return self.export(Stretches.one(handle, prefix, start))
         self._pool.hold({handle: prefix})
         return self._model.save(handle, prefix, start)
 

@@ -21,6 +21,7 @@ from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
+from enbanc.worker.seals import digest_of
 from enbanc.worker.texts import Texts
 from enbanc.worker.twins import books
 from enbanc.worker.twins.exchange import Exchange
@@ -172,6 +173,7 @@ def warm() -> None:
     forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 1, 0, rebuild=UNIFORM, top_k=1), np.zeros(1, np.int64))
     books.warm(forest.slots, forest.tokens)
     meter.warm()
+    digest_of(forest.tokens[:1])
     Mirror(FlatModel(), 0, 0).ready(1)
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())

@@ -37,6 +37,11 @@ def rule(parties: Collection[ServerId], rows: Mapping[ServerId, str], servers: i
     return Ruling(set(parties) - dissenters if dissenters & set(parties) else set(), dissenters)
 
 
+def _summons(number: int, case: DisputeCase, *, retrial: bool = False) -> Summons:
+    terms, prefix = case.evidence
+    return Summons(number, case.model, case.banned, terms, varint.pack(prefix), retrial)
+
+
 class Hearings:
     def __init__(self, links: Links) -> None:
         self._links = links
@@ -60,8 +65,7 @@ class Hearings:
         number, rows, ruling = next(self._numbers), dict[ServerId, str](), None
         answers = self._open[number] = asyncio.Queue()
         for name in asked:
-            text = varint.pack(case.evidence.prefix)
-            present[name][0].send(Summons(number, case.model, case.banned, case.evidence.terms, text))
+            present[name][0].send(_summons(number, case))
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_PATIENCE_S):
                 while ruling is None and rows.keys() < asked:
@@ -71,6 +75,12 @@ class Hearings:
                     ruling = rule(case.parties, rows, len(known | present.keys()))
         del self._open[number]
         return ruling
+
+    def order_retrials(self, case: DisputeCase, servers: Collection[ServerId]) -> None:
+        """Each compares itself with a new process, so that the operator cannot seat one that has gone bad."""
+        for name in servers:
+            if (server := self._links.servers.get(name)) and Capability.HEARINGS in server.capabilities:
+                server.send(_summons(next(self._numbers), case, retrial=True))
 
     def _hear(self, server: ServerId, testimony: Testimony) -> None:
         if answers := self._open.get(testimony.number):

@@ -65,6 +65,7 @@ _REPLACEABLE_S = 1.0
 _WITNESSES = 4
 _RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
+_Claim = tuple[str, int, str, str, str]
 
 
 class DisputeCase(NamedTuple):
@@ -108,7 +109,7 @@ class Links:
         """And when the latest few of its idle ones were asked for an echo."""
         self.left_at: dict[ServerId, float] = {}
         """When each server that has left was last heard."""
-        self.probes: dict[tuple[str, int, str, str, str], bool] = {}
+        self.probes: dict[_Claim, bool] = {}
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
         self.directory = Directory()
@@ -212,6 +213,8 @@ class Downlink(Channel[FromWorker]):
         self._lanes: dict[int, tuple[Panel, int]] = {}
         self._next_lane = LANES[0]
         self._objection = ""
+        self._compared: dict[_Claim, bool] = {}
+        """As `Links.probes`, for its offers that no roster in use has pinned."""
         self._errand: asyncio.Task[None] | None = None
         self._renew_at = 0.0
 
@@ -344,26 +347,32 @@ class Downlink(Channel[FromWorker]):
                 panel.unseat(seat)
                 self.send(Release(lane))
         seated, objections = {panel for panel, _ in self._lanes.values()}, []
+        successors: dict[str, str] = {}
         for panel in links.panels.values():
             offer = panel.match(hello)
             if isinstance(offer, str):
                 objections.append(offer)
-            elif (
-                claim := (hello.firm, hello.server, offer.model, offer.probe, offer.successor)
-            ) not in links.probes:
-                self._run(self._pin(*claim))
+            elif (claim := self._claim(offer)) not in links.probes:
+                self._run(self._compare(claim, pin=True))
             elif not links.probes[claim]:
                 differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
                 objections.append(f"model {offer.model} {differs} here than it first did")
+                for other in filter(self._is_usable, hello.offers):
+                    if other.model == offer.model and other.successor:
+                        successors[other.model] = other.successor
+                        objections.append(f"its model {other.successor} will take that place")
             elif not disputed and panel not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
                 self._sit(panel, hello, offer)
+        for claim in map(self._claim, hello.offers):
+            if claim not in links.probes and claim not in self._compared:
+                self._run(self._compare(claim, pin=False))
         if disputed:
             command = shlex.join(["enbanc", "status", "--trust", str(name)])
             objections.append(f"{links.disputed[name]}. Once the firm has found this server sound: {command}")
-        self._object("; ".join(objections), hello)
+        self._object("; ".join(objections), hello, successors)
         links.on_change()
 
     @property
@@ -381,15 +390,8 @@ class Downlink(Channel[FromWorker]):
         assert self.hello is not None
         hello, report = self.hello, self._report
         waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
-        offers = [  # from which the operator may make a roster
-            offer
-            for offer in hello.offers
-            if with_offers
-            and (hello.firm, hello.server) not in self._links.disputed
-            and self._links.probes.get(
-                (hello.firm, hello.server, offer.model, offer.probe, offer.successor), True
-            )
-        ]
+        shown = with_offers and (hello.firm, hello.server) not in self._links.disputed
+        offers = [offer for offer in hello.offers if shown and self._is_usable(offer)]
         return ServerStatus(
             firm=hello.firm,
             server=hello.server,
@@ -419,6 +421,14 @@ class Downlink(Channel[FromWorker]):
             rests=self.rests,
             twin_faults=report.twin_faults,
         )
+
+    def _claim(self, offer: Offer) -> _Claim:
+        assert self.hello is not None
+        return self.hello.firm, self.hello.server, offer.model, offer.probe, offer.successor
+
+    def _is_usable(self, offer: Offer) -> bool:
+        """Whether the store has shown that it would be seated. Only then may it enter a roster."""
+        return self._links.probes.get(claim := self._claim(offer), self._compared.get(claim, False))
 
     def _cover(self) -> Cover:
         covers = [panel.cover(seat, self.heard_at) for panel, seat in self._lanes.values()]
@@ -481,10 +491,10 @@ class Downlink(Channel[FromWorker]):
         panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
         panel.engine.note_twins(seat, self._linked)
 
-    def _object(self, objection: str, hello: Hello) -> None:
+    def _object(self, objection: str, hello: Hello, successors: dict[str, str]) -> None:
         if objection and objection != self._objection:
             _log.warning("server refused", server=f"{hello.firm}/{hello.server}", reason=objection)
-            self.send(Notice(objection))
+            self.send(Notice(objection, successors))
         self._objection = objection
 
     def _renew(self) -> None:
@@ -500,11 +510,15 @@ class Downlink(Channel[FromWorker]):
         else:
             self._errand = asyncio.create_task(errand)
 
-    async def _pin(self, firm: str, server: int, model: str, probe: str, successor: str) -> None:
-        claim = firm, server, model, probe, successor
+    async def _compare(self, claim: _Claim, *, pin: bool) -> None:
+        links, (firm, _, model, probe, successor) = self._links, claim
         aliases = [x.model for x in self.hello.offers if x.successor == successor] if self.hello else []
         try:
-            self._links.probes[claim] = await self._links.trust.pin(*claim, aliases)
+            if pin:
+                links.probes[claim] = await links.trust.pin(*claim, aliases)
+                self._compared = {other: same for other, same in self._compared.items() if other[2] != model}
+            else:
+                self._compared[claim] = await links.trust.would_pin(firm, model, probe, successor, aliases)
         except Exception as error:  # or the server would never be looked at again
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)

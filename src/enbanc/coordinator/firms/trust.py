@@ -1,7 +1,7 @@
 """The questions of trust that only the store can settle, so that all coordinators settle them alike."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 
 import structlog
 
@@ -22,6 +22,22 @@ _log = structlog.get_logger()
 def server_document(firm: str, server: int, model: str) -> str:
     """The name of a server's entry in the register, against which audits check provenance."""
     return f"server/{firm}/{server}/{model}"
+
+
+async def _matches(
+    first_seen: Callable[[str, bytes], Awaitable[bytes]],
+    firm: str,
+    model: str,
+    probe: str,
+    successor: str,
+    aliases: Collection[str],
+) -> bool:
+    for kind, seen, same in (("probe", probe, ()), ("successor", successor, aliases)):
+        if seen:
+            first = await first_seen(f"{kind}/{firm}/{model}", seen.encode())
+            if first not in [each.encode() for each in (seen, *same)]:
+                return False
+    return True
 
 
 class Trust:
@@ -46,13 +62,19 @@ class Trust:
         That may have been noted under one of its `aliases`, by a release that named it so.
         A server that matches is registered.
         """
-        for kind, seen, same in (("probe", probe, ()), ("successor", successor, aliases)):
-            if seen:
-                first = await self._store.registry.put_once(f"{kind}/{firm}/{model}", seen.encode())
-                if first not in [each.encode() for each in (seen, *same)]:
-                    return False
-        await self._store.registry.put(server_document(firm, server, model), b"")
-        return True
+        if matches := await _matches(self._store.registry.put_once, firm, model, probe, successor, aliases):
+            await self._store.registry.put(server_document(firm, server, model), b"")
+        return matches
+
+    async def would_pin(
+        self, firm: str, model: str, probe: str, successor: str, aliases: Collection[str]
+    ) -> bool:
+        """What `pin` would say now. A model that no roster has had is not yet held to anything."""
+
+        async def first_seen(name: str, seen: bytes) -> bytes:
+            return await self._store.registry.get(name) or seen
+
+        return await _matches(first_seen, firm, model, probe, successor, aliases)
 
     async def enrol(self, invited: Identity, public_key: bytes) -> bytes:
         """A firm's first certificate. Raises ValueError if the kit was already used for another key."""

@@ -98,7 +98,10 @@ class Vetting:
     async def hold_hearing(self) -> None:
         """For the next dispute that was found here. A party that it does not acquit awaits the operator."""
         case, numbers = await self._cases.get()
-        if ruling := await self._hearings.hold(case):
+        ruling = await self._hearings.hold(case)
+        staying = {*case.parties, *ruling.dissenters} - ruling.acquitted if ruling else case.parties
+        self._hearings.order_retrials(case, staying)
+        if ruling:
             _log.info("a hearing has ended", faulty=" ".join(map(str, ruling.dissenters)) or "none was shown")
             self._dispute(dict.fromkeys(ruling.dissenters - self._links.disputed.keys(), _DISSENT))
             self._links.suspend(self._reasons() | self._links.disputed)

@@ -165,10 +165,10 @@ def _cast(place: np.void, row: Records, few: bool, long: bool, roles: U8, source
         has_read = row[home]["warm"] and row[home]["serial"] >= place["since"]
         reliable = has_read and row[home]["health"] == Health.PROMPT
     roles[copy] = STANDBY if reliable and not (few or place["checked"]) else STAND_IN
-    if not linked or place["checked"]:
+    if not linked or place["checked"] or (few and reliable):  # Shared states would make both wrong alike.
         return
     if reliable:
-        sources[copy], place["excused_copy"] = home, NONE if few else copy
+        sources[copy], place["excused_copy"] = home, copy
     elif row[copy]["health"] <= Health.LATE:
         sources[home] = copy
 
@@ -267,7 +267,7 @@ class Homes:
         )
         wanted = self._preferred(slot, size, room.servers) if self._sessions[slot]["long"] else ()
         self._places["home"][slot] = room.choose(size, position, loyalty, wanted, roams=roams)
-        if admitted >= CHECK_EVERY and admitted % (CHECK_EVERY // _CHECK_TURNS) == 0:
+        if admitted % (CHECK_EVERY // _CHECK_TURNS) == 0:
             if admitted >= self._turn_ends:  # A turn outlasts most of the sessions that it begins with.
                 self._turn, self._turn_ends = self._turn + 1, admitted + 2 * sessions
             self._places["checked"][slot, (self._turn - 1) % _CHECK_TURNS :: _CHECK_TURNS] = True

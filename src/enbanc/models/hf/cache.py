@@ -8,10 +8,12 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import structlog
 
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.models.base import States
 from enbanc.models.hf.attention import PAGE, ROW, exchange_states, head_elements
+from enbanc.models.hf.digests import Digests, slot_digests
 from enbanc.models.hf.graph import Layer
 from enbanc.models.hf.native import aligned
 
@@ -60,6 +62,7 @@ class Cache:
         self._drafts: list[_Draft] = []
         self._children: dict[tuple[int, int], int] = {}
         self._pages: list[States] = []
+        self._digests: Digests = np.zeros(0, np.uint32)
         # Kernels find these two by their addresses.
         self._table = self._parents = np.zeros(0, np.int64)
 
@@ -92,15 +95,22 @@ class Cache:
         new = shared + np.arange(len(old))
         if (moving := old != new).any():
             self.write(new[moving], self.states(old[moving]))
+            self._digests[new] = self._digests[old]
         self.computed = min(self.computed, shared) + len(old)
         del self._pages[len(self) // PAGE + 2 :]
 
-    def borrow(self, start: I32, others: Iterable["Cache"]) -> None:
-        """Copy as much of this start of the trunk as another cache has computed."""
-        other = max(others, key=lambda each: each.known(start))
-        if len(slots := np.arange(self.computed, other.known(start))):
-            self.write(slots, other.states(slots))
-            self.computed += len(slots)
+    def advance(self, end: int) -> None:
+        """The slots up to `end` have just been computed or given. From now on they must not change."""
+        self._digests[self.computed : end] = self._digests_now(self.computed, end)
+        self.computed = end
+
+    def is_intact(self, start: int = 0, end: int | None = None) -> bool:
+        """Whether these computed slots are as they were. If not, none counts from the first that is not."""
+        end = self.computed if end is None else end
+        if len(changed := np.flatnonzero(self._digests_now(start, end) != self._digests[start:end])):
+            self.computed = start + int(changed[0])
+            structlog.get_logger().error("states were damaged in memory", tokens=len(changed))
+        return not len(changed)
 
     def slot(self, branch: Iterable[int]) -> int:
         """The slot of the last token of the trunk followed by `branch`. New tokens get new slots."""
@@ -140,6 +150,12 @@ class Cache:
             self._table.ctypes.data, shape.width, slots, shape.layers, states.ctypes.data, inwards
         )
 
+    def _digests_now(self, start: int, end: int) -> Digests:
+        shape, pages = self._shape, self._table[start // PAGE : -(-end // PAGE)]
+        return slot_digests(pages, shape.page_elements, shape.width, shape.layers)[start % PAGE :][
+            : end - start
+        ]
+
     def _shared(self, tokens: I32) -> int:
         size = min(len(self._trunk), len(tokens))
         return int(np.argmin(np.append(tokens[:size] == self._trunk[:size], False)))
@@ -156,3 +172,4 @@ class Cache:
         if (lacking := -(-len(self) // PAGE) - len(self._pages)) > 0:
             self._pages += [aligned(self._shape.page_elements, self._shape.dtype) for _ in range(lacking)]
             self._table = np.array([page.ctypes.data for page in self._pages], np.int64)
+            self._digests = np.resize(self._digests, len(self._pages) * PAGE)

@@ -54,9 +54,9 @@ class Lookahead:
             return None
         (own, run), self._begun = self._begun, None
         [row] = run.finish()
-        own.computed = len(own)
+        own.advance(len(own))
         own.reroot(batch.prefix(0))
-        return None if np.isnan(row[0]) else row
+        return None if not own.is_intact() or np.isnan(row[0]) else row
 
     def abandon(self) -> None:
         """Call it before the machine or a cache is used in any other way."""

@@ -9,10 +9,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
-import structlog
 
 from enbanc.decoding.arrays import F32, I64, Records
 from enbanc.jit import lean_kernel
+from enbanc.models.errors import ModelError
 from enbanc.models.hf.attention import QUERIES, attend
 from enbanc.models.hf.experts import STRIP, multiply_experts, scratch_floats
 from enbanc.models.hf.graph import ATTEND, EXPERTS_UP, LINEAR, Graph
@@ -40,6 +40,10 @@ _OWN_ROWS = 32
 """With this many rows for each thread, each starts on rows of its own, which stay in its core's cache."""
 _CLAIM_ROWS = 192
 """A claim takes up to 0.5 µs between distant cores, so it is for about this many rows of panels."""
+
+
+class Float16Overflow(ModelError):
+    """A pass could not keep a key or value, so its scores are not the model's."""
 
 
 class _Selection(NamedTuple):
@@ -189,7 +193,7 @@ class Run(NamedTuple):
 class Machine:
     def __init__(self, graph: Graph, size: int, threads: int) -> None:
         self._program, self._memory = lay_out(graph, ROWS, threads)
-        self._size, self._clipped = size, 0
+        self._size = size
         self._group = max(layer.heads // layer.shared_heads for layer in graph.layers)
         self._value_size = max(layer.value_size for layer in graph.layers)
         instructions = self._program.instructions
@@ -222,20 +226,11 @@ class Machine:
 
         def work(thread: int) -> None:
             _work(self._program, rows, *selections, out, counters, desks, thread, spaces[thread].ctypes.data)
-            if thread == 0:
-                self._report_clipping(int(np.count_nonzero(rows["clipped"])))
+            if thread == 0 and rows["clipped"].any():
+                raise Float16Overflow("the keys or values of this text do not fit float16")
 
         _fill_in(self._program, rows)
         return Run(work, [self.helpers.submit(work, thread) for thread in range(1, threads)], counters, out)
-
-    def _report_clipping(self, tokens: int) -> None:
-        """At the first, and whenever their number has doubled."""
-        before, self._clipped = self._clipped, self._clipped + tokens
-        if self._clipped.bit_length() > before.bit_length():
-            structlog.get_logger().warning(
-                "keys or values too large for float16 were clipped, so scores differ from Transformers'",
-                tokens=self._clipped,
-            )
 
     def _select(self, rows: Records, chosen: I64) -> _Selection:
         caches, most = rows["pages"][chosen].tolist(), max(QUERIES // self._group, 1)

@@ -15,16 +15,17 @@ import structlog
 
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
 from enbanc.domain.roster import Vocabulary
-from enbanc.models.base import STRETCH, Model, States, Stretches
+from enbanc.models.base import Model, States, Stretches
 from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
 from enbanc.models.hf.half import HALF
 from enbanc.models.hf.lists import Lister
 from enbanc.models.hf.lookahead import Lookahead
-from enbanc.models.hf.machine import ROWS, Machine
+from enbanc.models.hf.machine import ROWS, Float16Overflow, Machine
 from enbanc.models.hf.native import FLOAT
 from enbanc.models.hf.network import Network, load_network
+from enbanc.models.probe import probe_text
 
 ARITHMETIC = 2
 """Part of the fingerprint. It goes up whenever the same weights would give other probabilities."""
@@ -60,9 +61,15 @@ class TransformersModel(Model):
         self._lister = Lister(self.vocabulary.size, threads, self._machine.helpers)
         self._layers, self._short = network.graph.layers, network.short_context or sys.maxsize
         self._keep_states_in(HALF)
+        try:
+            self.probabilities(0, probe_text(self))
+            profile = self._profile()
+        except Float16Overflow:  # It would fail on most texts.
+            self._keep_states_in(FLOAT)
+            profile = self._profile()
         # Conventions are the roster's and change no probability. Rosters know models by this form.
         vocabulary, steps = format_1_tokenizer(folder).vocabulary, network.graph.digest()
-        identity = (ARITHMETIC, vocabulary, self.context, network.digest, self._profile(), steps)
+        identity = (ARITHMETIC, vocabulary, self.context, network.digest, profile, steps)
         windows = [layer.window for layer in self._layers]
         self.fingerprint = _fingerprint((*identity, windows, network.short_context))
         if network.graph.is_plain():
@@ -86,7 +93,7 @@ class TransformersModel(Model):
             self._caches.pop((handle, long), None)
 
     def save(self, handle: int, prefix: I32, start: int) -> States:
-        return self.export(Stretches(prefix, np.array([(handle, 0, start, len(prefix))], STRETCH)))
+        return self.export(Stretches.one(handle, prefix, start))
 
     def export(self, stretches: Stretches) -> States:
         """With one copy, where the base class makes two."""
@@ -94,7 +101,10 @@ class TransformersModel(Model):
         for handle, prefix, first in stretches.each():
             for start, end in self._by_factors(first, len(prefix)):
                 row += len(slots := np.arange(start, end))
-                self._holding(handle, prefix[:end]).states(slots, states[row - len(slots) : row])
+                (cache := self._holding(handle, prefix[:end])).states(slots, states[row - len(slots) : row])
+                if not cache.is_intact(start, end):
+                    self._lookahead.abandon()
+                    raise ModelError("these states were damaged in memory")
         return states
 
     def restore(self, handle: int, prefix: I32, states: Sequence[States]) -> None:
@@ -109,7 +119,8 @@ class TransformersModel(Model):
             cache = self._rooted(handle, prefix[:end])
             if first <= cache.computed < end:  # With a gap, the text is read when it is needed.
                 cache.write(np.arange(cache.computed, end), states[cache.computed - start : end - start])
-                cache.computed = cache.given = end
+                cache.advance(end)
+                cache.given = end
 
     def rows(self, batch: Batch) -> Iterator[F32]:
         """Sessions share a forward pass while they fit in it."""
@@ -177,8 +188,6 @@ class TransformersModel(Model):
         cache = self._caches.pop(key) if key in self._caches else Cache(self._shape, long=key[1])
         self._caches[key] = cache
         cache.reroot(trunk)
-        if key[1] and cache.computed < len(start := trunk[: self._short]):  # No saved state has this.
-            cache.borrow(start, [each for (_, long), each in self._caches.items() if long])
         return cache
 
     def _by_factors(self, start: int, end: int) -> Iterator[tuple[int, int]]:
@@ -193,7 +202,7 @@ class TransformersModel(Model):
         """Workers keep within `open_tokens`, counting a long text once. A drafter has no limit but this."""
         if (held := sum(map(len, self._caches.values()))) <= self._room:
             return
-        for handle, long in list(self._caches)[: len(self._caches) - spare]:
+        for handle, long in list(self._caches)[:-spare]:
             outgrown = not long and (handle, True) in self._caches
             if held > (self._room if outgrown else 2 * self._room):
                 held -= len(self._caches.pop((handle, long)))
@@ -202,7 +211,7 @@ class TransformersModel(Model):
         """States that were given are tested at their first use, and their text is read if they fail.
 
         The last is computed again, which rests on the model's weights and on every earlier one, but for
-        their top layer. It must come out the same.
+        their top layer. It must come out the same. And after each pass every state is held to its digest.
         """
         tests = {}
         for cache, _ in sessions:
@@ -215,7 +224,12 @@ class TransformersModel(Model):
             cache.computed, cache.given = 0 if cache in wrong else cache.computed, 0
         if wrong:
             structlog.get_logger().error("states that were given are wrong", sessions=len(wrong))
-        return self._run(sessions) if wrong else answers
+        damaged = [cache for cache, _ in sessions if not cache.is_intact()]
+        if wrong or damaged:
+            answers = self._run(sessions)
+            if not all(cache.is_intact() for cache, _ in sessions):
+                raise ModelError("states are damaged in memory again and again")
+        return answers
 
     def _run(self, sessions: Sequence[_Asked]) -> list[F32]:
         """Run every slot that is new, asked about or tested. One that is run again gives the same states."""
@@ -240,8 +254,8 @@ class TransformersModel(Model):
                 raise ModelError(f"the model in {self._folder} gives scores that are not numbers")
             answers.update(zip(own.tolist(), result, strict=True))
         for cache, _ in sessions:
-            cache.computed = len(cache)
-        self._evict(spare=len(sessions))
+            cache.advance(len(cache))
+        self._evict(spare=max(len(sessions), 2))  # A probe must not push out the one text that fills it.
         return [answers[row] for row in asked]
 
     def _profile(self) -> bytes:

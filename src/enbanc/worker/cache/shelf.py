@@ -17,6 +17,7 @@ from enbanc.forest.prefixes import Prefixes
 from enbanc.models.base import Model, Saved
 from enbanc.wire.reuse import IDLE_S
 from enbanc.worker.cache.chores import Chore, restore, save
+from enbanc.worker.seals import DamagedStates, Sealed
 
 _MOST_SESSIONS = 4096
 """An entry that shares all its states still costs a copy of its tokens."""
@@ -37,16 +38,24 @@ class _Segment:
     size: int
     used: dict["Entry", int] = field(default_factory=dict)
     """How many of its leading tokens each entry uses. The greatest is `size`."""
-    states: Saved | None = None
+    states: Sealed | None = None
     """Only chores touch it."""
     lost: bool = False
-    """Whether the model failed to save it."""
+    """Whether the model failed to save it, or it has been damaged since."""
 
     def fill(self, model: Model, handle: int, prefix: I32, start: int) -> None:
         try:
-            self.states = save(model, handle, prefix, start)
+            self.states = Sealed.of(save(model, handle, prefix, start))
         finally:
             self.lost = self.states is None
+
+    def first(self, size: int) -> Saved:
+        assert self.states is not None
+        try:
+            return self.states[:size].opened()
+        except DamagedStates:
+            self.states, self.lost = None, True
+            raise
 
     def trim(self, size: int) -> None:
         self.states = self.states[:size].copy() if size and self.states is not None else None
@@ -217,6 +226,6 @@ class Shelf:
 
 
 def _restore(model: Model, handle: int, prefix: I32, parts: list[tuple[_Segment, int]]) -> None:
-    states = [segment.states[:size] for segment, size in parts if segment.states is not None]
+    states = [segment.first(size) for segment, size in parts if segment.states is not None]
     if len(states) == len(parts):
         restore(model, handle, prefix, states)

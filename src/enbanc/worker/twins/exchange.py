@@ -7,23 +7,24 @@ whatever has been late for much longer than reading would take.
 
 import math
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
 
-from enbanc.decoding.arrays import Records
+from enbanc.decoding.arrays import Flags, Records
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.trees import NONE
 from enbanc.models.base import Model, States, Stretches
 from enbanc.tuning import Tuning
-from enbanc.wire.twins import MAX_IN_BEAT, MAX_TWINS, RUN, WANT, Beat, Parcel, Wants, records
+from enbanc.wire.twins import MAX_TWINS, RUN, WANT, Beat, Parcel, Wants, records
 from enbanc.wire.window import Window
 from enbanc.worker import containment
 from enbanc.worker.cache import Chore
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.twins import books
+from enbanc.worker.twins.parcels import contents, fill, unpacked
 from enbanc.worker.twins.transit import Transit
 
 _UNIT_BYTES = 128 << 10
@@ -105,10 +106,7 @@ class Exchange:
 
     def deliver(self, number: int, parcel: Parcel, arrived_at: float) -> None:
         runs, twin = records(parcel.runs, RUN), self._twins[number]
-        try:
-            states = np.frombuffer(parcel.states, parcel.dtype).reshape(parcel.shape)
-        except (TypeError, ValueError):
-            raise ProtocolError("a twin's states are not of the size that it says") from None
+        states = contents(parcel)
         if not (states.ndim and books.add_up(runs, len(states))) or len(twin.arrived) >= _MOST_WAITING:
             raise ProtocolError("a twin's states are not those of its runs")
         twin.arrived.append((parcel, runs, states, arrived_at))
@@ -232,14 +230,17 @@ class Exchange:
                 if len(stretches):
                     part = Stretches(forest.tokens, stretches)
                     self.taken += (size := int(np.count_nonzero(used)))
+                    opened = partial(unpacked, mirror.model, parcel, states)
                     yield partial(
-                        self._absorb, twin, mirror, part, states if size == len(used) else states[used]
+                        self._absorb, twin, mirror, part, opened, slice(None) if size == len(used) else used
                     )
             if len(stops):
                 self._ask(number, parcel.model, parcel.feed, stops)
 
-    def _absorb(self, twin: _Twin, mirror: Mirror, part: Stretches, states: States) -> None:
-        if not containment.attempt("absorb", lambda: mirror.model.absorb(part, states)):
+    def _absorb(
+        self, twin: _Twin, mirror: Mirror, part: Stretches, opened: Callable[[], States], used: Flags | slice
+    ) -> None:
+        if not containment.attempt("absorb", lambda: mirror.model.absorb(part, opened()[used])):
             for handle in part.rows["handle"].tolist():
                 containment.forget(mirror.model, handle)
             self._spoilt.append((twin, mirror, part.rows))
@@ -252,8 +253,6 @@ def _units(state_bytes: int) -> int:
 def _pack(model: Model, part: Stretches, parcel: Parcel, packed: deque[Parcel]) -> None:
     """Each mark of the window needs its parcel. One left empty makes the twin read the texts instead."""
     try:
-        states = model.export(part)
-        data = states.tobytes() if states.nbytes <= MAX_IN_BEAT else states.ravel().view(np.uint8).data
-        parcel.dtype, parcel.shape, parcel.states = states.dtype.str, states.shape, data
+        fill(parcel, model.export(part))
     finally:
         packed.append(parcel)

@@ -1,0 +1,19 @@
+# WRONG-35: a server that went wrong was never probed again
+
+**Found** by two models that tested suspected weaknesses and the runbook. A lone server that went wrong on every text gave 40 of 40 drafts wrong tokens. A twin that had been caught was seated again by `--trust`, since `worker check` tests a new process.
+
+**Cause.** Probes were scored only at loading. None of a coordinator's first 99 sessions was checked. Nothing tested an accused process.
+
+**Fix.**
+
+- After any work on the models' thread, each model that was used scores a three-token probe from an empty cache. If that differs from its first, the work's result is dropped and the process exits. All probes are repeated every 10 s.
+- Checked sessions begin with the 20th, at the usual rate. With under 16 open, all short ones are compared.
+- A server that stays in dispute drops its sessions' state, and has a second process score the disputed position. It exits unless they agree.
+
+**Tests.** `test_a_lone_server_that_goes_wrong_ends_without_sending_a_score` and `test_of_two_in_dispute_the_process_that_has_gone_wrong_ends`. The runbook's case waits for a dispute, which its fault no longer lives to cause, so it was rerun with a fault that spares the probes.
+
+**Cost.** One more call of the model for each pass. Where a pass is bound by reading the weights, as for a lone session, that about doubles it, and it abandons the Transformers back end's look-ahead. Injected delays do not charge for the call, so benchmarks with stand-ins understate it. A retrial needs the memory of a second model, and without it ends in a restart.
+
+**Rejected.** A probe inside the pass's own batch would be nearly free. But a back end may compute a batch in any order, so a fault that began amid the pass could miss the probe and spoil the rest.
+
+**Open.** There is no retrial if the coordinator dies between the dispute and its summons, or if the server is away then.

@@ -1,0 +1,60 @@
+"""A back end as a server calls it. Nothing that it computes leaves until it has proved itself afterwards."""
+
+import numpy as np
+import structlog
+
+from enbanc.decoding.arrays import I32, Batch, Lists, joined
+from enbanc.models.base import Model, States, Stretches
+from enbanc.models.probe import probe, short_probe
+from enbanc.models.relay import Relay
+
+
+class Unsound(RuntimeError):
+    """This process no longer computes its model. It must end, since only a new one can be believed."""
+
+
+def unsound(model: str, reason: str) -> Unsound:
+    structlog.get_logger().error("this server has gone wrong, and exits", model=model, reason=reason)
+    return Unsound(f"model {model}: {reason}")
+
+
+class Watched(Relay):
+    """Its results are copies, since a back end may fill the same buffer at its next call."""
+
+    def __init__(self, model: Model, probed: str) -> None:
+        """`probed` is the digest that the server offers."""
+        super().__init__(model)
+        self._digests = {short_probe: short_probe(model), probe: probed}
+        self._used = False
+        self.prove(self, fully=True)  # so the short probe's digest is that of the model that is offered
+
+    def prove(self, served: Model, *, fully: bool) -> None:
+        """Raise Unsound unless it scores as it did at first. Unless `fully`, only if it has been used since.
+
+        A probe takes the room that is kept for drafts. Only if that fails does `served` make more.
+        """
+        if fully or self._used:
+            test = probe if fully else short_probe
+            try:
+                found = test(self._model)
+            except Exception:
+                try:
+                    found = test(served)
+                except Exception as error:
+                    raise unsound(self.fingerprint, "it fails on its probes") from error
+            if found != self._digests[test]:
+                raise unsound(self.fingerprint, "it scores its probes otherwise than when it was loaded")
+            self._used = False
+
+    def _use(self) -> Model:
+        self._used = True
+        return self._model
+
+    def select(self, batch: Batch, banned: I32) -> Lists:
+        return joined([self._use().select(batch, banned)] if len(batch.asks) else [])
+
+    def score(self, batch: Batch) -> Lists:
+        return joined([self._use().score(batch)] if len(batch.asks) else [])
+
+    def export(self, stretches: Stretches) -> States:
+        return np.array(self._use().export(stretches), order="C")
