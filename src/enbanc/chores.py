@@ -9,14 +9,18 @@ import structlog
 _RETRY_S = 1.0
 
 
-async def persist(chore: Callable[[], Awaitable[object]]) -> None:
-    """Run `chore` until it returns, starting it again after any error."""
+async def persist(
+    chore: Callable[[], Awaitable[object]], tell: Callable[[Exception], None] | None = None
+) -> None:
+    """Run `chore` until it returns, starting it again after any error, which it passes to `tell`."""
     last = ""
     while True:
         try:
             await chore()
             return
         except Exception as error:
+            if tell:
+                tell(error)
             if last != (last := describe(error)):
                 structlog.get_logger().error("a chore failed, and is tried again", error=last)
         await asyncio.sleep(_RETRY_S)

@@ -232,7 +232,8 @@ async def test_a_blank_page_that_is_used_again_gives_nobody_anothers_rows(
             await store.rosters.add(ROSTER)
             hers = [await written(store) for _ in range(3)]
             await backups.back_up(address, tmp_path / "backup")
-            server.blank(f"enbanc.{relation}", 1 if relation.endswith("_key") else 0)
+            for page in {"sessions_id_key": [1], "live": range(3)}.get(relation, [0]):  # all that are hers
+                server.blank(f"enbanc.{relation}", page)
             his = [] if relation.endswith("_key") else [await written(store, "bob") for _ in range(6)]
             for session in hers:
                 if relation == "inventory":

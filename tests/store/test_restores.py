@@ -24,7 +24,7 @@ from enbanc.files import locked
 from enbanc.gateway.reading import retention
 from enbanc.gateway.status import servers
 from enbanc.store import Store, StoreError, Unavailable, open_store
-from enbanc.store.backup import backups, copying, fence
+from enbanc.store.backup import backups, copying, fence, reading
 from enbanc.store.backup.filling import Filling
 from enbanc.store.database import Statement, Trigger
 from enbanc.store.layout import layout
@@ -571,7 +571,8 @@ async def test_a_backup_ends_and_is_one_moment_while_sessions_keep_starting_and_
     store: Store, address: str, monkeypatch: pytest.MonkeyPatch, removals_only: bool
 ) -> None:
     """Whenever the backup has copied some sessions, the oldest open one is cancelled and another starts."""
-    monkeypatch.setattr(copying, "_ROWS_AT_ONCE", 2)
+    for module in copying, reading:
+        monkeypatch.setattr(module, "ROWS_AT_ONCE", 2)
     chain, cancelled_at = [await create(store) for _ in range(6)], {}
     await backups.back_up(address, Path("first"))
     waiting = [session.id for session in chain]

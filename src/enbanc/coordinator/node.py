@@ -32,7 +32,8 @@ from enbanc.coordinator.timing import keeper
 from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
 from enbanc.sockets import open_listeners
-from enbanc.store import Store, StoreError
+from enbanc.store import Append, Damaged, Receipt, Store, StoreError
+from enbanc.store.integrity import checking
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.evaluation import Passage, PassageLoss
@@ -42,6 +43,7 @@ from enbanc.wire.identity.credentials import Credentials
 _TICK_S = 0.25
 _REVIEW_S = 0.5
 _DRAIN_S = 5.0
+_SET_ASIDE_S = 10.0
 _log = structlog.get_logger()
 
 
@@ -206,6 +208,16 @@ class Coordinator:
                 self._timekeeper.writing = None
                 if commits := self._sessions.saved(receipt):
                     self._audience.tell(Commits(commits))
+                for append, error in receipt.damaged:
+                    self._start(self._set_aside(append, error))
+
+    async def _set_aside(self, append: Append, error: Damaged) -> None:
+        """The session rests, and is then read from the store anew, in case that has been repaired."""
+        _log.error("the store cannot take a session's tokens", session=append.session, reason=str(error))
+        with contextlib.suppress(StoreError):
+            await checking.revise(self._store.database, [], [f"session {append.session} cannot be written"])
+        await asyncio.sleep(_SET_ASIDE_S)
+        self._sessions.saved(Receipt([], [append]))
 
     async def _ticks(self) -> NoReturn:
         while True:

@@ -96,7 +96,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         chores.append(secure.watch)
         gateway.metrics.expiries[f"{name} https"] = lambda: secure.expires_at
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(persist(chore)) for chore in chores]
+        tasks = [group.create_task(persist(chore, gateway.damage.note)) for chore in chores]
         try:
             yield f"{'https' if secure else 'http'}://{address.join(*runner.addresses[0][:2])}"
         finally:

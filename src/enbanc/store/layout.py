@@ -12,8 +12,8 @@ import sqlite3
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from enbanc.store.checksums import CHECKED, checked
 from enbanc.store.database import Conversion, Migration
-from enbanc.store.migrations.stored_checksums import CHECKED, checked
 from enbanc.store.sqlite.database import definition
 from enbanc.store.sqlite.executor import Connection
 

@@ -9,10 +9,13 @@ from typing import TYPE_CHECKING
 
 from enbanc.store.address import is_postgres, is_replicated, shown, sqlite_path
 from enbanc.store.backup.fence import reason_not_to_open, reason_not_to_serve
+from enbanc.store.backup.stamps import table_names, why_closed
 from enbanc.store.base import Store
 from enbanc.store.database import Database, Reader, closing
-from enbanc.store.errors import StoreError, Unavailable
-from enbanc.store.schema import is_of_earlier_release, migrate
+from enbanc.store.errors import Damaged, StoreError, Unavailable
+from enbanc.store.integrity import catalogue
+from enbanc.store.migrations import MIGRATIONS
+from enbanc.store.schema import is_of_earlier_release, migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase
 from enbanc.store.sqlite.database import snapshot as sqlite_snapshot
 
@@ -42,13 +45,15 @@ async def open_store(
                 path = sqlite_path(address)
                 if not (reason := await reason_not_to_open(path) if path and path.is_file() else None):
                     if not upgrading and await is_of_earlier_release(database):
-                        raise StoreError(
-                            f"{shown(address)} is still in an earlier release's format, and was left so. Use "
-                            "that release's command, or finish the upgrade by starting the new nodes"
-                        )
+                        raise _of_earlier_release(address)
                     await migrate(database)
                 if reason := reason or await reason_not_to_serve(database):
                     raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
+                if lost := await catalogue.lost_triggers(database):
+                    raise Damaged(
+                        f"{shown(address)} has lost trigger {lost[0]}, and would confirm what it has not "
+                        "done. Back it up, and restore that into a new store"
+                    )
                 return Store(database, history=connect(address, yielding=yielding))
             except Unavailable:
                 if time.monotonic() >= deadline:
@@ -57,6 +62,32 @@ async def open_store(
     except BaseException:
         await database.close()
         raise
+
+
+@contextlib.asynccontextmanager
+async def existing_store(address: str | Path) -> AsyncIterator[Database]:
+    """For the tools that look after a store. Opening it creates, migrates and writes nothing."""
+    require_file(address)
+    async with closing(connect(address, few=True)) as database:
+        if "sessions" not in await table_names(database):
+            raise StoreError(f"{shown(address)} holds no store")
+        if reason := await why_closed(database):
+            raise StoreError(f"{shown(address)} cannot be used: {reason.decode()}")
+        if await version(database) < len(MIGRATIONS):
+            raise _of_earlier_release(address)
+        yield database
+
+
+def require_file(address: str | Path) -> None:
+    if (path := sqlite_path(address)) is not None and not path.is_file():
+        raise StoreError(f"{path}: no such file")
+
+
+def _of_earlier_release(address: str | Path) -> StoreError:
+    return StoreError(
+        f"{shown(address)} is still in an earlier release's format, and was left so. Use "
+        "that release's command, or finish the upgrade by starting the new nodes"
+    )
 
 
 def connect(address: str | Path, *, few: bool = False, yielding: bool = False) -> Database:

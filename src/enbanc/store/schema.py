@@ -2,9 +2,10 @@
 
 from collections.abc import Sequence
 
-from enbanc.store.backup.stamps import table_names
+from enbanc.store.backup.stamps import column_names, first_readable, table_names
 from enbanc.store.database import Conversion, Database, Migration, Reader, Step
-from enbanc.store.errors import StoreError, Unavailable
+from enbanc.store.errors import Damaged, StoreError, Unavailable
+from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 
 VERSION = "SELECT coalesce(max(version), 0) FROM migrations"
@@ -37,10 +38,24 @@ async def is_of_earlier_release(database: Reader) -> bool:
 
 async def version(database: Reader, migrations: Sequence[Migration] = MIGRATIONS) -> int:
     """How many migrations the database has run. Raises if that is more than this code knows."""
-    found = int((await database.read(VERSION))[0][0])
+    [(recorded,)] = await first_readable(database, VERSION, "SELECT 0")
+    found = int(recorded) or await _version_by_columns(database, migrations)
     if found > len(migrations):
         raise StoreError(
             f"the store's schema is version {found}, but this enbanc knows only {len(migrations)}: "
             "upgrade enbanc"
         )
     return found
+
+
+async def _version_by_columns(database: Reader, migrations: Sequence[Migration]) -> int:
+    """A database that has tables and no version has lost its rows of `migrations`."""
+    if "sessions.id" not in (columns := await column_names(database)):
+        return 0
+    for found in range(len(migrations), 0, -1):
+        tables = layout(migrations[:found]).values()
+        if columns >= {
+            f"{x.name}.{y}" for x in tables for y in [*x.columns, *["checksum"] * bool(x.checked)]
+        }:
+            return found
+    raise Damaged("the store has lost its schema's version")

@@ -11,7 +11,7 @@ import numpy as np
 from enbanc.domain.session import NewSession
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.http.replies import ApiError
-from enbanc.store import Store, StoreError
+from enbanc.store import Store, Unavailable
 from enbanc.store.tables.queue import Ticket, Tier
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import LONG_RUN, key_of, shared_secret
@@ -52,7 +52,7 @@ class Affinities:
 
     async def follow(self) -> NoReturn:
         while True:
-            with contextlib.suppress(StoreError, ApiError):
+            with contextlib.suppress(Unavailable, ApiError):
                 await self._review()
             await asyncio.sleep(_REVIEW_S)
 

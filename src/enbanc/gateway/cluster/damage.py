@@ -8,7 +8,7 @@ from typing import NoReturn
 
 import structlog
 
-from enbanc.store import Damaged, Store, StoreError
+from enbanc.store import Damaged, Store, Unavailable
 from enbanc.store.integrity.checking import losses, record, recorded, revise
 
 _CHECK_EVERY_S = 3600.0
@@ -29,17 +29,21 @@ class DamageWatch:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._met: dict[str, None] = {}
-        """What requests have met, and the store's record may lack."""
+        """What requests and chores have met, and the store's record may lack."""
         self._hurry = asyncio.Event()
 
-    def note(self, error: Damaged) -> None:
-        if str(error) not in self._met and len(self._met) <= _MOST:
+    def note(self, error: Exception) -> None:
+        if isinstance(error, Damaged) and str(error) not in self._met and len(self._met) <= _MOST:
             structlog.get_logger().error("the store is damaged", reason=str(error))
             self._met[str(error)] = None
             self._hurry.set()
 
     async def problems(self) -> list[str]:
-        findings = list(dict.fromkeys([*self._met, *await recorded(self._store.database)]))
+        try:
+            known = await recorded(self._store.database)
+        except Damaged as error:
+            known = [str(error)]
+        findings = list(dict.fromkeys([*self._met, *known]))
         return [problem(findings)] if findings else []
 
     async def watch(self) -> NoReturn:
@@ -51,7 +55,7 @@ class DamageWatch:
                     await self._hurry.wait()
             self._hurry.clear()
             wait_s = _RECHECK_S
-            with contextlib.suppress(StoreError):
+            with contextlib.suppress(Unavailable):
                 if not await self._check():
                     wait_s = _CHECK_EVERY_S
             await asyncio.sleep(_LEAST_GAP_S)

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from enbanc.gateway.http.replies import ApiError, invalid_key
-from enbanc.store import Store, StoreError
+from enbanc.store import Store, Unavailable
 from enbanc.store.integrity.inventory import apart
 from enbanc.store.tables.accounts import Accounts
 
@@ -50,7 +50,7 @@ class KeyWatch:
             await asyncio.sleep(_POLL_S)
             if not (asked := set(self._open.values())):
                 continue
-            with contextlib.suppress(StoreError):
+            with contextlib.suppress(Unavailable):
                 valid, damaged = await apart(self._store.accounts.holders, list(asked))
                 revoked = asked.difference(*valid, damaged)
                 for interruption in [each for each, key_id in self._open.items() if key_id in revoked]:

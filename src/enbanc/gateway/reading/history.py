@@ -19,7 +19,7 @@ from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.reading.sessions import SessionService
-from enbanc.store import Store, StoreError
+from enbanc.store import Store, StoreError, Unavailable
 from enbanc.store.integrity.inventory import apart
 from enbanc.store.tables.search import Unread
 
@@ -71,7 +71,7 @@ class History:
     async def index(self) -> NoReturn:
         while True:
             await asyncio.sleep(_INDEX_EVERY_S * random.uniform(0.5, 1.5))  # gateways seldom coincide
-            with contextlib.suppress(StoreError):
+            with contextlib.suppress(Unavailable):
                 await self.index_unread()
 
     async def index_unread(self) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated, NoReturn
 import msgspec
 import structlog
 
-from enbanc.store import Store, StoreError
+from enbanc.store import Store, Unavailable
 from enbanc.store.backup.periods import DOCUMENT, Period, decode
 from enbanc.wire.reuse import IDLE_S
 
@@ -63,13 +63,13 @@ async def count_minutes(store: Store) -> NoReturn:
             minutes = await store.uptime.minutes()
             await asyncio.sleep(_MINUTE_S)
             await store.uptime.advance(minutes + 1)
-        except StoreError:
+        except Unavailable:
             await asyncio.sleep(_RETRY_S)
 
 
 async def enforce(store: Store) -> NoReturn:
     while True:
         await asyncio.sleep(_MINUTE_S)
-        with contextlib.suppress(StoreError):
+        with contextlib.suppress(Unavailable):
             if deleted := await expire(store):
                 structlog.get_logger().info("deleted sessions past their retention", sessions=deleted)

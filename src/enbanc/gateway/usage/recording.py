@@ -13,7 +13,7 @@ from datetime import UTC, date, datetime
 from typing import NoReturn
 
 from enbanc.domain.usage import Totals
-from enbanc.store import StoreError
+from enbanc.store import StoreError, Unavailable
 from enbanc.store.tables.usage import Usage
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
@@ -78,6 +78,6 @@ class UsageRecorder:
 
     async def keep_saving(self) -> NoReturn:
         while True:
-            with contextlib.suppress(StoreError):
+            with contextlib.suppress(Unavailable):
                 await self.save(utc_today())
             await asyncio.sleep(_SAVE_S)

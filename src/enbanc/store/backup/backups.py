@@ -11,17 +11,18 @@ import tempfile
 import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 
 from enbanc.files import sync_folder
 from enbanc.store.address import shown, sqlite_path
-from enbanc.store.backup import copying, fence, periods, texts
+from enbanc.store.backup import copying, fence, hides, periods, texts
 from enbanc.store.backup import digest as seal
 from enbanc.store.backup.comparing import ENDINGS, PRECEDENTS, SESSIONS, SETTINGS, lost, lost_term, lost_text
 from enbanc.store.backup.copying import Progress
 from enbanc.store.backup.filling import filling
+from enbanc.store.backup.reading import Reading
 from enbanc.store.backup.scratch import draft_beside, sole_replacer
 from enbanc.store.backup.stamps import (
     CLOSED,
@@ -37,23 +38,27 @@ from enbanc.store.backup.stamps import (
     Stamp,
     document,
     stamp_of,
+    table_names,
     why_closed,
 )
 from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity import checking
-from enbanc.store.integrity.inventory import Loss
+from enbanc.store.integrity.inventory import Loss, lost_entries
 from enbanc.store.integrity.lost_scopes import refer_all_again
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.opening import connect, snapshot
+from enbanc.store.opening import connect, require_file, snapshot
 from enbanc.store.schema import migrate, version
 from enbanc.store.tables.accounts import revocation
 from enbanc.store.tables.erasures import Erasures
+from enbanc.store.tables.forgotten import Forgotten
 from enbanc.store.tables.registry import Registry
 from enbanc.store.tables.scopes import Scopes
 
 _TRIES = 3
+_NAMED_SINCE, _COUNTED_SINCE, _COUNTS_RECORDED_SINCE = 6, 7, 8
+"""The versions that gave a store its id, counted users' choices, and put those counts in records."""
 
 
 class Restored(NamedTuple):
@@ -77,6 +82,15 @@ class Source(NamedTuple):
     """One moment, in the newest schema."""
     stamp: Stamp
     sealed: bool
+    version: int = len(MIGRATIONS)
+    """Of its schema, before it was migrated."""
+    partial: bool = False
+    """It is a migrated copy, from which rows that could not be read are missing."""
+
+    @property
+    def converted(self) -> bool:
+        """It is older than the counts of users' choices, so its own were begun afresh."""
+        return self.version < _COUNTED_SINCE
 
 
 def unwatched(sessions: int) -> None:
@@ -88,7 +102,7 @@ async def back_up(
 ) -> None:
     """Writes one moment of a store that serves to `file`, atomically. It replaces only an older backup.
 
-    If rows are lost it raises, but only once it has saved what is left, unless that would lose more.
+    If rows are lost it raises, once it has saved what is left. That goes beside any file that is there.
     """
     for tries_left in reversed(range(_TRIES)):
         try:
@@ -108,40 +122,60 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
         replaced = await _earlier_backup(file, kind)
     if replaced and replaced.installation != stamp.installation:
         raise _another_installation(file)
-    await _name_installation(address, stamp)
+    await _name_installation(address, stamp, migrations)
     with draft_beside(file) as draft:
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
-            stamp = await _take(address, target, migrations, kind, progress)
-            if kind == FULL and len(migrations) == len(MIGRATIONS):
-                lacking = await checking.losses(target)
-            else:
-                lacking = [Loss("pages", session) for session in await texts.incomplete(target)]
+            stamp, damaged = await _take(address, target, migrations, kind, progress)
+            lacking = await _lacking(target, kind) or [
+                Loss("database", f"table {x}") for x in sorted(damaged)
+            ]
         await asyncio.to_thread(seal.seal, draft)
         async with sole_replacer(file):
-            if found := await _earlier_backup(file, kind):
-                if found != replaced and found.taken_at > stamp.taken_at:
-                    raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
-                try:
-                    await _require_superseded(file, found, draft, stamp)
-                except StoreError as error:
-                    if found == replaced:
-                        raise
-                    raise StoreError(
-                        f"another backup was written meanwhile, so run this again: {error}"
-                    ) from None
-            draft.replace(file)
+            if lacking:
+                written = _beside(file, stamp) if file.exists() else file
+            else:
+                await _require_replaceable(written := file, kind, replaced, draft, stamp)
+            draft.replace(written)
     sync_folder(file.parent)
     if lacking:
         raise Damaged(
             f"the store has lost {', '.join(map(str, lacking[:10]))}{', and more' * (len(lacking) > 10)}. "
-            f"{file} was written without it, so keep your earlier backups, and run `enbanc store repair`"
+            f"{written} has all but what may be damaged, and replaces nothing. "
+            "Keep your earlier backups, and run `enbanc store repair`"
         )
 
 
-async def _name_installation(address: str, stamp: Stamp) -> None:
+async def _lacking(draft: Database, kind: bytes) -> list[Loss]:
+    if "inventory" not in await table_names(draft):
+        return [Loss("pages", session) for session in await texts.incomplete(draft)]
+    if kind == REMOVALS:
+        return [Loss(*row) async for rows in lost_entries(draft, "kind, id") for row in rows]
+    async with migrated(draft) as current:
+        return await checking.losses(cast(Database, current.database))
+
+
+def _beside(file: Path, stamp: Stamp) -> Path:
+    moment = time.strftime("%Y%m%dT%H%M%S", time.localtime(stamp.taken_at))
+    return file.with_name(f"{file.name}.partial-{moment}-{secrets.token_hex(3)}")
+
+
+async def _require_replaceable(file: Path, kind: bytes, seen: Stamp | None, draft: Path, new: Stamp) -> None:
+    """`seen` is what the file held when the backup began."""
+    if found := await _earlier_backup(file, kind):
+        if found != seen and found.taken_at > new.taken_at:
+            raise StoreError(f"a newer backup was written to {file} meanwhile; nothing was changed")
+        try:
+            await _require_superseded(file, found, draft, new)
+        except StoreError as error:
+            if found == seen:
+                raise
+            raise StoreError(f"another backup was written meanwhile, so run this again: {error}") from None
+
+
+async def _name_installation(address: str, stamp: Stamp, migrations: Sequence[Migration]) -> None:
     """Before version 6 of the schema, a store had no id until it was first copied."""
-    if stamp.installation is None and not stamp.closed:
+    if stamp.installation is None and not stamp.closed and len(migrations) < _NAMED_SINCE:
         async with closing(connect(address)) as store:
             await store.write(
                 "INSERT INTO documents (name, content) VALUES ($1, $2) ON CONFLICT DO NOTHING",
@@ -151,27 +185,27 @@ async def _name_installation(address: str, stamp: Stamp) -> None:
 
 async def _take(
     address: str, target: Database, migrations: Sequence[Migration], kind: bytes, progress: Progress
-) -> Stamp:
+) -> tuple[Stamp, set[str]]:
     """A store slows down while a moment of it is held. So the sessions that have ended are copied before."""
     tables = layout(migrations)
     if kind == FULL:
         with contextlib.suppress(StoreError):  # Whatever this leaves is copied below.
             async with closing(connect(address)) as store:
-                await copying.copy_sessions(store, target, tables, progress, ended_only=True)
+                await copying.copy_sessions(Reading(store, tables), target, progress, ended_only=True)
     taken_at = time.time()
     async with _existing(address) as source:
         stamp = _in_use(await stamp_of(source), address)._replace(taken_at=taken_at)
         if await version(source, MIGRATIONS) != len(migrations):
             raise SnapshotLost("the store was upgraded during the backup")
         if kind == FULL:
-            await copying.copy_all(source, target, tables, progress)
+            damaged = await copying.copy_all(source, target, tables, progress)
         else:
-            await copying.copy_record(source, target, tables)
+            damaged = await copying.copy_record(source, target, tables)
     registry = Registry(target)
     await registry.put(TAKEN_AT, str(taken_at).encode())
     await registry.put(COUNTS, msgspec.json.encode(stamp.counts))
     await registry.put(CLOSED, kind)
-    return stamp
+    return stamp, damaged
 
 
 async def restore(
@@ -208,6 +242,7 @@ async def restore_from(
         await copying.copy_all(backup.database, target, tables, progress)
         await refer_all_again(target)
         if removals:
+            await copying.note_completions(later.database, target, tables)
             await copying.repeat_removals(later.database, target, tables)
         elif not is_latest:
             await target.transact(*revocation("TRUE"))
@@ -224,6 +259,12 @@ async def restore_from(
         await refer_all_again(target)
         await Scopes(target).erase_orphans()
         await Erasures(target).erase_due()
+        if not (removals or is_latest) or (is_record and later.version < _COUNTS_RECORDED_SINCE):
+            await Forgotten(target).note(await hides.anybody(target))
+        elif is_record:
+            await Forgotten(target).note(await hides.by_counts(backup.database, later.database, tables))
+        elif removals:
+            await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )
@@ -231,7 +272,9 @@ async def restore_from(
             "SELECT id FROM rosters WHERE retired_at IS NOT NULL AND id IN (SELECT roster FROM live)"
         )
         taken_at = backup.stamp.taken_at
-        await target.complete([*later.stamp.lineage, Fork(taken_at, backup.stamp.counts)])
+        await target.complete(
+            [*later.stamp.lineage, Fork(taken_at, backup.stamp.counts, converted=backup.converted)]
+        )
         await target.open()
     removals_at = max(later.stamp.taken_at, taken_at) if knows_all else taken_at
     return Restored(
@@ -255,7 +298,7 @@ async def move(origin: str, address: str, *, progress: Progress = unwatched) -> 
     if (path := sqlite_path(origin)) is None:
         raise StoreError("only a SQLite store can be moved; back any other up and restore it")
     async with _existing(origin) as source:
-        await _migrations_of(source)
+        migrations = await _migrations_of(source)
     async with fence.sole_mover(path), filling(address) as target:
         async with _existing(origin) as source:
             stamp, move_id = await stamp_of(source), await document(source, MOVE) or b""
@@ -268,13 +311,20 @@ async def move(origin: str, address: str, *, progress: Progress = unwatched) -> 
                 "If the new store is lost, `enbanc store restore` takes this file as a backup"
             )
         await target.claim(MIGRATIONS, move_id)
-        await _name_installation(origin, stamp)
+        await _name_installation(origin, stamp, migrations)
         await fence.close(path, move_id)
         async with checked(origin) as closed:
-            await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
+            if (
+                await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
+                or closed.partial
+            ):
+                raise Damaged(f"{origin} is damaged, and was not moved: run `enbanc store check`")
         await refer_all_again(target)
         await Scopes(target).erase_orphans()
-        lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
+        lineage = [
+            *stamp.lineage,
+            Fork(closed.stamp.taken_at, closed.stamp.counts, converted=closed.converted),
+        ]
         await target.complete(lineage, path.resolve())
         await fence.hand_over(path)
         await target.open()
@@ -376,8 +426,7 @@ async def _migrations_of(database: Reader) -> Sequence[Migration]:
 @contextlib.asynccontextmanager
 async def _existing(address: str | Path) -> AsyncIterator[Reader]:
     """One moment of a store or a backup, as it is: this neither creates nor migrates it."""
-    if (path := sqlite_path(address)) is not None and not path.is_file():
-        raise StoreError(f"{path}: no such file")
+    require_file(address)
     async with snapshot(address) as moment:
         yield moment
 
@@ -400,7 +449,8 @@ async def migrated(database: Reader) -> AsyncIterator[Source]:
             draft = stack.enter_context(draft_beside(Path(tempfile.gettempdir(), "enbanc")))
             copy = await stack.enter_async_context(closing(connect(draft)))
             await migrate(copy, migrations)
-            await copying.copy_all(database, copy, layout(migrations), unwatched)
+            damaged = await copying.copy_all(database, copy, layout(migrations), unwatched)
             await migrate(copy, MIGRATIONS)
-            database = copy
-        yield Source(database, stamp, sealed=False)
+            yield Source(copy, stamp, False, len(migrations), partial=bool(damaged))
+        else:
+            yield Source(database, stamp, sealed=False)

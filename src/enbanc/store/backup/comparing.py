@@ -68,7 +68,7 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
                 return kind.name
             after = rows[-1][0]
     adopted = {row[0]: row[1] for row in await later.read(_ADOPTED)}
-    if any(turn > adopted[roster] for roster, turn in await backup.read(_ADOPTED)):
+    if any(turn > adopted.get(roster, turn) for roster, turn in await backup.read(_ADOPTED)):
         return "a change of roster"
     inherited = set(await lost_endings(backup)) - remembered
     if ENDINGS in also and not await _has_all(later, _INHERITED, list(inherited)):
@@ -152,4 +152,6 @@ async def _has_all(database: Reader, kind: Kind, ids: Sequence[str]) -> bool:
     sql = f"SELECT {kind.key} FROM {kind.table} WHERE {chosen} AND {kind.where}"
     if kind.table == "sessions":
         sql += f" UNION SELECT id FROM tombstones WHERE {chosen}"
+    elif kind.where == "TRUE" and "inventory" in await table_names(database):  # It is lost, not unknown.
+        sql += f" UNION SELECT id FROM inventory WHERE {chosen} AND kind = '{kind.table}'"
     return len(await database.read(sql, batch=Batch("id TEXT", [(name,) for name in ids]))) == len(ids)

@@ -136,7 +136,7 @@ async def _reopen(path: Path) -> bytes | None:
 
 def _fence(table: str, event: str) -> Trigger:
     when = f"OLD.name <> '{CLOSED}'" if (table, event) == ("documents", "UPDATE") else "TRUE"
-    refusal = "SELECT RAISE(ABORT, 'the store has moved');"
+    refusal = f"SELECT RAISE(ABORT, '{executor.HAS_MOVED}');"
     return Trigger(f"moved_{table}_{event}", f"{event} ON {table}", when, refusal)
 
 

@@ -1,5 +1,6 @@
 """The empty store that a restore or move fills. It has one owner, and no node opens it before it is whole."""
 
+import asyncio
 import contextlib
 import os
 import secrets
@@ -27,6 +28,8 @@ from enbanc.store.layout import layout
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
 
+_SILENCE_S = 5.0
+"""A node that has not beaten for so long has gone."""
 _UNFINISHED = f"SELECT 1 FROM documents WHERE name = '{CLOSED}' AND substr(content, 1, {len(FILLING)}) = $1"
 _VACANT = f"""{_UNFINISHED} UNION ALL SELECT 1
     WHERE NOT EXISTS (SELECT 1 FROM documents WHERE name = '{CLOSED}')
@@ -46,6 +49,7 @@ class Filling:
         self._mark = b"%s (run %s%s" % (FILLING, secrets.token_hex(8).encode(), fence.ending(move))
         vacant = Statement(_VACANT, (FILLING,), guard=True)
         await self.require_vacant()
+        await self._require_unserved()
         await migrate(self._database, migrations)
         mark = Statement(_PUT, (CLOSED, self._mark))
         if not await self._database.transact(vacant, mark, lock=fence.FILLING_LOCK):
@@ -56,6 +60,17 @@ class Filling:
         tables = await table_names(self._database) - {"migrations"}
         if tables and not ("documents" in tables and await self.read(_VACANT, FILLING)):
             raise self._occupied()
+
+    async def _require_unserved(self) -> None:
+        """A node reads the mark only as it opens the store, so one that has it open would serve it."""
+        tables = sorted(await table_names(self._database) & {"gateways", "coordinators"})
+        sql = " UNION ALL ".join(f"SELECT name, beats FROM {table}" for table in tables)
+        if sql and (before := {*map(tuple, await self.read(sql))}):
+            await asyncio.sleep(_SILENCE_S)
+            if {*map(tuple, await self.read(sql))} - before:
+                raise StoreError(
+                    f"a gateway or coordinator is running on {self._address}; stop it. Nothing was changed"
+                )
 
     def _occupied(self) -> StoreError:
         return StoreError(f"{self._address} is not empty; nothing was changed")

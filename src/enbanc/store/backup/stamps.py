@@ -1,13 +1,17 @@
 """What a store or a backup is, whose it is, and how far it knows its installation's history."""
 
+import contextlib
 import secrets
 import time
+from collections.abc import Sequence
 from datetime import datetime
 from typing import NamedTuple
 
 import msgspec
 
-from enbanc.store.database import Reader
+from enbanc.store.checksums import checked
+from enbanc.store.database import Reader, Row, same
+from enbanc.store.errors import Damaged
 from enbanc.store.tables.uptime import MINUTES
 
 CLOSED = "closed"
@@ -30,7 +34,7 @@ OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE, DAMAGE)
 
 HIGHEST_NUMBER = """SELECT coalesce(max(number), 0) FROM (
     SELECT max(number) AS number FROM sessions UNION ALL SELECT max(number) FROM tombstones) AS either"""
-_COUNTS = f"SELECT ({HIGHEST_NUMBER}), ({MINUTES})"
+_HIGHEST_LISTED = "SELECT coalesce(max(number), 0) FROM inventory WHERE kind IN ('sessions', 'tombstones')"
 _SIGNS_OF_LIFE = """SELECT (SELECT created_at FROM sessions ORDER BY number DESC LIMIT 1),
     (SELECT max(deleted_at) FROM tombstones), max(created_at), max(revoked_at) FROM keys"""
 
@@ -41,6 +45,8 @@ class Fork(msgspec.Struct, frozen=True):
     taken_at: float
     counts: list[int]
     id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
+    converted: bool = False
+    """That state was older than the counts of users' choices, which were therefore begun afresh."""
 
 
 class Stamp(NamedTuple):
@@ -69,6 +75,15 @@ class Stamp(NamedTuple):
             for fork in self.lineage[len(ancestor.lineage) :]
         )
 
+    def counts_on_from(self, copy: "Stamp") -> bool:
+        """Whether its counts of choices went on from those of a backup, or of a store restored from one."""
+        shared = sum(ours == theirs for ours, theirs in zip(self.lineage, copy.lineage, strict=False))
+        apart = copy.lineage[shared:]
+        moment = apart[0].taken_at if apart else copy.taken_at
+        return not any(fork.converted for fork in apart) and all(
+            moment <= fork.taken_at for fork in self.lineage[shared:]
+        )
+
 
 def when(moment: float) -> str:
     return datetime.fromtimestamp(moment).astimezone().isoformat(" ", "seconds")
@@ -82,9 +97,43 @@ async def table_names(database: Reader) -> set[str]:
     return {name for (name,) in await database.read("SELECT name FROM {tables} AS found")}
 
 
+async def column_names(database: Reader) -> set[str]:
+    """Each as `table.column`."""
+    return {name for (name,) in await database.read("SELECT name FROM {columns} AS found")}
+
+
+async def first_readable(database: Reader, *queries: str) -> Sequence[Row]:
+    """The answer to the first that meets no damage."""
+    for sql in queries[:-1]:
+        with contextlib.suppress(Damaged):
+            return await database.read(sql)
+    return await database.read(queries[-1])
+
+
 async def document(database: Reader, name: str) -> bytes | None:
-    rows = await database.read("SELECT content FROM documents WHERE name = $1", name)
-    return rows[0][0] if rows else None
+    """At any schema version. If its row is lost or damaged, the inventory's copy stands in."""
+    columns = set() if name in OWN else await column_names(database)
+    row, entry = (
+        checked(table, "content") if f"{table}.checksum" in columns else "content"
+        for table in ("documents", "inventory")
+    )
+    damage = None
+    for where in same("name", "$1"), "name || '' = $1":  # The second needs no index.
+        try:
+            for (content,) in await database.read(f"SELECT {row} FROM documents WHERE {where}", name):
+                return bytes(content)
+            damage = None
+            break
+        except Damaged as error:
+            damage = error
+    if "inventory.id" in columns:
+        with contextlib.suppress(Damaged):  # A lost entry changes no answer.
+            sql = f"SELECT {entry} FROM inventory WHERE kind = 'documents' AND {same('id', '$1')}"
+            for (content,) in await database.read(sql, name):
+                return bytes(content)
+    if damage:
+        raise damage
+    return None
 
 
 async def why_closed(database: Reader) -> bytes | None:
@@ -98,7 +147,8 @@ async def stamp_of(database: Reader) -> Stamp:
     if closed in (FULL, REMOVALS):
         counts = msgspec.json.decode(await document(database, COUNTS) or b"[]", type=list[int])
     else:
-        counts = list((await database.read(_COUNTS))[0])
+        [(highest,)] = await first_readable(database, HIGHEST_NUMBER, _HIGHEST_LISTED)
+        counts = [highest, await minutes_of(database)]
     return Stamp(
         closed,
         await document(database, INSTALLATION),
@@ -108,6 +158,11 @@ async def stamp_of(database: Reader) -> Stamp:
     )
 
 
+async def minutes_of(database: Reader) -> int:
+    [(minutes,)] = await first_readable(database, MINUTES, "SELECT coalesce(max(minute), 0) FROM sessions")
+    return int(minutes)
+
+
 async def _last_change(database: Reader) -> float:
-    [moments] = await database.read(_SIGNS_OF_LIFE)
+    [moments] = await first_readable(database, _SIGNS_OF_LIFE, "SELECT 0")
     return min(time.time(), max(float(moment or 0) for moment in moments))

@@ -13,13 +13,13 @@ from typing import NamedTuple, cast
 from enbanc.domain.spelling import term_key
 from enbanc.store.backup import backups, periods
 from enbanc.store.backup.copying import batch_of
-from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, document
+from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, document, stamp_of
 from enbanc.store.database import Batch, Database, Reader, Row, Statement, same
 from enbanc.store.errors import Damaged, StoreError
 from enbanc.store.integrity.inventory import ranges, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
-from enbanc.store.opening import open_store
+from enbanc.store.opening import existing_store
 from enbanc.store.tables import chunks
 from enbanc.store.tables.batch_ids import IS_SESSION
 from enbanc.store.tables.recipes import Recipe
@@ -35,6 +35,11 @@ _OF_COPY = {
     "owner": "NULL",
     "finish_reason": "coalesce(s.finish_reason, 'cancelled')",  # It may have been deleted to stop it.
 }
+_NO_LATER_CHOICE = f"""SELECT 1 WHERE NOT EXISTS
+                       (SELECT 1 FROM choice_versions WHERE {same("user_id", "$1")} AND version > $2)"""
+_OUTLIVES_ITS_FILES = """INSERT INTO undeletions SELECT $1, deleted_at FROM tombstones
+                         WHERE id IN ($2 || '-output', $2 || '-errors') ON CONFLICT DO NOTHING"""
+"""The deletion of its batch's result files stands, but no longer holds for this session."""
 _PLACE = f"""SELECT number FROM tombstones AS t WHERE {same("id", "$1")} AND number > 0
              AND NOT EXISTS (SELECT 1 FROM sessions WHERE number = t.number)"""
 
@@ -67,21 +72,26 @@ class Deleted(NamedTuple):
     unfinished: bool = False
     """The copy has it open. It comes back as cancelled."""
     obstacle: Obstacle | None = None
+    may_forget: bool = False
+    """It is to come back even without later Hides."""
 
 
 @contextlib.asynccontextmanager
 async def undeleting(address: str, copy: str) -> AsyncIterator["Undeleter"]:
     """`copy` is a full backup or another store."""
-    async with await open_store(address, few=True, upgrading=False) as store, backups.checked(copy) as source:
+    async with existing_store(address) as store, backups.checked(copy) as source:
         if source.stamp.closed == REMOVALS:
             raise StoreError("a record of removals holds no texts: name a full backup")
-        if source.stamp.installation != await document(store.database, INSTALLATION):
+        if source.stamp.installation != await document(store, INSTALLATION):
             raise StoreError("the copy belongs to another installation; nothing was changed")
-        yield Undeleter(store.database, source.database)
+        comparable = not source.converted and (await stamp_of(store)).counts_on_from(source.stamp)
+        yield Undeleter(store, source.database, comparable=comparable)
 
 
 class Undeleter:
-    def __init__(self, store: Database, copy: Reader) -> None:
+    def __init__(self, store: Database, copy: Reader, *, comparable: bool) -> None:
+        """They are `comparable` if the store has counted users' choices on from the copy's counts."""
+        self._comparable = comparable
         self._store = store
         self._copy = cast(Database, copy)
         """It is only read."""
@@ -109,18 +119,23 @@ class Undeleter:
                     obstacle = Obstacle.OVERDUE
                 elif not accounted[user] and await self._broken_off(user, _split(scopes)):
                     obstacle = Obstacle.LATER_HIDES
-                found.append(each._replace(user=user, unfinished=finish_reason is None, obstacle=obstacle))
+                found.append(Deleted(*each[:3], user, finish_reason is None, obstacle, forget_later_hides))
         return sorted(found, key=lambda each: each.deleted_at)
 
     async def bring_back(self, session: Deleted) -> bool:
-        """False if that deletion no longer stands as `find` saw it."""
+        """False if that deletion no longer stands as `find` saw it, or a later Hide has been erased since."""
         stands = f"""SELECT 1 FROM tombstones WHERE {same("id", "$1")} AND deleted_at = $2
                      AND {_EXPIRED if session.expired else "TRUE"}"""
         guard = Statement(stands, (session.id, session.deleted_at), guard=True)
         for _ in range(_TRIES):  # Its user may be changing the same matter.
             if not await self._store.read(stands, *guard.arguments):
                 return bool(await Sessions(self._store).progress([session.id]))
+            counted = (await Scopes(self._store).read(session.user, [])).counted
             lock, statements = await self._writes(session)
+            if not session.may_forget:
+                if await self._would_forget(session):
+                    return False
+                statements.insert(0, Statement(_NO_LATER_CHOICE, (session.user, counted), guard=True))
             if await self._store.transact(guard, *statements, lock=lock):
                 return True
         raise StoreError(f"the matter of session {session.id} keeps changing; run the command again")
@@ -146,9 +161,16 @@ class Undeleter:
             return bool(await Sessions(self._copy).read_many([session]))
         return False
 
+    async def _would_forget(self, session: Deleted) -> bool:
+        [scopes] = (await Scopes(self._copy).of([session.id])).values()
+        broken = await self._broken_off(session.user, scopes)
+        return bool(broken) and not await self._knows_later_choices(session.user)
+
     async def _knows_later_choices(self, user: str) -> bool:
         """Whether each change of hers since the copy was to a scope that the store still has."""
         then, now = [(await Scopes(each).read(user, [])).counted for each in (self._copy, self._store)]
+        if not self._comparable:
+            return False
         since = f"WHERE {same('user_id', '$1')} AND revision > $2 AND revision <= $3"
         sql = f"SELECT revision FROM session_scopes {since} UNION SELECT revision FROM scopes {since}"
         return len(await self._store.read(sql, user, then, now)) >= now - then
@@ -186,6 +208,7 @@ class Undeleter:
         timing = await self._copy.read(f"SELECT * FROM timings WHERE {same('session_id', '$1')}", name)
         return lock_for(name, user, scopes, row["once"], row["packs"]), [
             Statement("INSERT INTO undeletions VALUES ($1, $2) ON CONFLICT DO NOTHING", session[:2]),
+            Statement(_OUTLIVES_ITS_FILES, (name, f"file-{name.removeprefix('resp_')[:32]}")),
             Statement(f"DELETE FROM expiries WHERE {same('id', '$1')}", (name,)),
             Statement(f"DELETE FROM tombstones WHERE {same('id', '$1')}", (name,)),
             unlisting("tombstones", "i.id = $1", (name,)),
@@ -221,6 +244,8 @@ class Undeleter:
         for scope in scopes:
             old, own = then.get(scope, Scope()), now.get(scope)
             choices = _with_hides(own.choices, old.choices) if own else old.choices or None
+            if choices is None and old.revision > (own.revision if own else 0):  # No revision may fall.
+                choices = own.choices if own else ()
             change = Change({scope: own.revision if own else 0}, choices, old.detected)
             statements += referring(session, user, [scope], change)
         return statements

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Sequence
 from enbanc.store.backup.stamps import DAMAGE
 from enbanc.store.database import Batch, Database, Reader, Row, Value
 from enbanc.store.errors import Damaged
-from enbanc.store.integrity import lost_chunks, lost_scopes, missed_writes, values
+from enbanc.store.integrity import catalogue, lost_chunks, lost_scopes, missed_writes, values
 from enbanc.store.integrity.inventory import Loss, absent, lost_entries, ranges, same
 from enbanc.store.migrations.inventory import LISTED
 from enbanc.store.tables.registry import Registry
@@ -39,14 +39,16 @@ async def losses(database: Database, *, rest: float = 0) -> list[Loss]:
     """All that is lost. Between statements it rests `rest` times as long as it worked."""
     found: list[Loss] = []
     began = time.monotonic()
-    try:
-        async for some in _parts(_Peeking(database)):
-            found += some
-            await asyncio.sleep(rest * min(time.monotonic() - began, 1))
-            began = time.monotonic()
-        await database.read("SELECT 1")  # It fails unless the primary can still commit.
-    except Damaged as error:
-        found.append(Loss("database", str(error).rpartition(": ")[2]))
+    peeking = _Peeking(database)
+    for part in *(check(peeking) for check in _CHECKS), catalogue.losses(database):
+        try:
+            async for some in part:
+                found += some
+                await asyncio.sleep(rest * min(time.monotonic() - began, 1))
+                began = time.monotonic()
+        except Damaged as error:
+            found.append(Loss("database", str(error).rpartition(": ")[2]))
+    await database.read("SELECT 1")  # It fails unless the primary can still commit.
     return list(dict.fromkeys(found))
 
 
@@ -57,23 +59,28 @@ def unlisted(table: str) -> str:
     return f"{table} AS NEW WHERE {where} AND ({entry} LIMIT 1) IS NULL"
 
 
-async def _parts(database: Reader) -> AsyncIterator[list[Loss]]:
-    async for some in missed_writes.losses(database):
-        yield some
+async def _lost_rows(database: Reader) -> AsyncIterator[list[Loss]]:
     async for rows in lost_entries(database, "kind, id"):
         yield [Loss(*row) for row in rows]
     async for ends in ranges(database, "sessions", "id"):
         yield [Loss(*row) for row in await database.read(_SESSIONS, *ends)]
-    async for some in lost_scopes.losses(database):
-        yield some
-    async for some in lost_chunks.losses(database):
-        yield some
+
+
+async def _unlisted_rows(database: Reader) -> AsyncIterator[list[Loss]]:
     for table, (key, _, _) in LISTED.items():
         sql = f"SELECT {key} FROM {unlisted(table)} AND {key} > $1 AND {key} <= $2"
         async for ends in ranges(database, table, key):
             yield [Loss("inventory", f"{table} {name}") for (name,) in await database.read(sql, *ends)]
-    async for some in values.unreadable(database):
-        yield some
+
+
+_CHECKS = (
+    missed_writes.losses,
+    _lost_rows,
+    lost_scopes.losses,
+    lost_chunks.losses,
+    _unlisted_rows,
+    values.unreadable,
+)
 
 
 async def recorded(database: Database) -> list[str]:

@@ -36,8 +36,9 @@ _NOUNS = {
     "usage_totals": "the record of usage",
     "ending": "the ending of session",
     "revocation": "the revocation of key",
-    "deletion": "the deletion of session",
+    "deletion": "the deletion of",
     "inventory": "the inventory's entry for",
+    "migrations": "the record of its schema's version,",
     "database": "part of its files:",
 }
 

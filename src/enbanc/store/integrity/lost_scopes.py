@@ -1,10 +1,11 @@
 """The check and the repair of what masking remembers. `terms.py` says how its reads prove themselves whole.
 
-A scope changes, so it comes back only from a copy that has its last revision, which the inventory keeps.
+A scope changes, so it comes back only from a copy that has the revision and digest in its entry.
 """
 
 from collections.abc import AsyncIterator
 
+from enbanc.store.checksums import unsound
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.integrity.inventory import Loss, ranges, same
 from enbanc.store.migrations.inventory import LIST_REFERENCES, REFERENCE
@@ -13,9 +14,14 @@ from enbanc.store.tables.scopes import lock_of
 _SCOPES = "scopes (user_id, scope, revision, names, choices)"
 _SCOPE = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
 _TERMS = f"{same('user_id', '$1')} AND {same('matter', '$2')}"
+_DROP_UNSOUND = f"DELETE FROM terms WHERE {_TERMS} AND {unsound('terms')}"
 _ENTRY = f"""inventory WHERE kind = 'scopes' AND {same("id", "$1 || ' ' || $2")}"""
 _LAST = f"""(SELECT max(revision) FROM (SELECT revision FROM session_scopes WHERE {_SCOPE}
              UNION ALL SELECT number FROM {_ENTRY}) AS known)"""
+_IS_LATEST = (
+    f"$3 = {_LAST} AND coalesce((SELECT choices_sum FROM {_ENTRY}) = sha256(CAST($4 AS {{blob}})), $3 <> 1)"
+)
+"""An entry may lack its digest. Revision 1 then proves nothing, since every converted scope gets it."""
 _LOST_SCOPES = f"""
     SELECT w.user_id || ' ' || w.scope
     FROM (SELECT user_id, scope, max(revision) AS revision FROM session_scopes
@@ -24,7 +30,8 @@ _LOST_SCOPES = f"""
            WHERE {same("s.user_id", "w.user_id")} AND {same("s.scope", "w.scope")}
            AND s.revision >= w.revision
            AND s.names <= (SELECT count(*) FROM terms
-                           WHERE {same("user_id", "s.user_id")} AND {same("matter", "s.scope")})
+                           WHERE {same("user_id", "s.user_id")} AND {same("matter", "s.scope")}
+                           AND NOT {unsound("terms")})
            LIMIT 1) IS NULL"""
 _COMMAS = "length(scopes) - length(replace(scopes, ',', ''))"
 _LOST_REFERENCES = f"""
@@ -78,12 +85,16 @@ async def restore(database: Database, copy: Reader, name: str) -> None:
         f"SELECT revision, names, choices FROM scopes WHERE {_SCOPE} AND checksum = {{checksum}}(choices)",
         *key,
     ):
-        insert = f"""INSERT INTO {_SCOPES}
-                     SELECT $1, $2, $3, coalesce((SELECT count FROM {_ENTRY}), $4), $5
-                     WHERE $3 = {_LAST} ON CONFLICT (user_id, scope) DO UPDATE
-                     SET revision = excluded.revision, choices = excluded.choices"""
-        statements.append(Statement(insert, (user, scope, revision, names, choices)))
-    terms = await copy.read(f"SELECT id, term, kind FROM terms WHERE {_TERMS}", *key)
+        insert = f"""INSERT INTO {_SCOPES} SELECT $1, $2, $3, coalesce((SELECT count FROM {_ENTRY}), $5), $4
+                     WHERE {_IS_LATEST} ON CONFLICT DO NOTHING"""
+        statements += [
+            Statement(f"DELETE FROM scopes WHERE {_SCOPE} AND {_IS_LATEST}", (*key, revision, choices)),
+            Statement(insert, (user, scope, revision, choices, names)),
+        ]
+    terms = await copy.read(
+        f"SELECT id, term, kind FROM terms WHERE {_TERMS} AND NOT {unsound('terms')}", *key
+    )
+    await database.transact(Statement(_DROP_UNSOUND, key), lock=lock_of(user))
     insert = """INSERT INTO terms (user_id, matter, id, term, kind)
                 SELECT $1, $2, id, term, kind FROM {batch} WHERE TRUE ON CONFLICT DO NOTHING"""
     statements.append(Statement(insert, key, Batch("id TEXT, term TEXT, kind TEXT", terms)))
@@ -98,4 +109,4 @@ async def give_up(database: Database, name: str) -> None:
               WHERE EXISTS (SELECT 1 FROM session_scopes WHERE {_SCOPE})
               ON CONFLICT (user_id, scope) DO UPDATE
               SET revision = excluded.revision, names = excluded.names"""
-    await database.transact(Statement(sql, key), lock=lock_of(key[0]))
+    await database.transact(Statement(_DROP_UNSOUND, key), Statement(sql, key), lock=lock_of(key[0]))

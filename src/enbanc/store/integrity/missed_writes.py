@@ -27,6 +27,7 @@ _WRITES = {
 _PART = "r.id > $1 AND r.id <= $2"
 _LEFT = f"""SELECT id FROM tombstones AS r WHERE {_PART} AND coalesce(
             (SELECT 1 FROM sessions WHERE {same("id", "r.id")} LIMIT 1),
+            (SELECT 1 FROM files WHERE {same("id", "r.id")} LIMIT 1),
             (SELECT 1 FROM session_scopes WHERE {same("session_id", "r.id")} LIMIT 1),
             (SELECT 1 FROM chunk_refs WHERE {same("session_id", "r.id")} LIMIT 1),
             (SELECT 1 FROM inventory WHERE {same("id", "r.id")}
@@ -43,6 +44,11 @@ async def losses(database: Reader) -> AsyncIterator[list[Loss]]:
                   AND ({entry} AND (i.{mark} IS NULL) <> (r.{mark} IS NULL) LIMIT 1) IS NOT NULL"""
         async for ends in ranges(database, table, "id"):
             yield [Loss(kind, name) for (name,) in await database.read(sql, *ends)]
+
+
+def table_of(loss: Loss) -> str | None:
+    """The one whose row and entry disagree. A deletion has none."""
+    return _WRITES[loss.kind].table if loss.kind in _WRITES else None
 
 
 async def repeat(database: Database, loss: Loss) -> None:

@@ -12,14 +12,23 @@ from typing import NamedTuple
 from enbanc.store.backup import backups
 from enbanc.store.backup.copying import batch_of
 from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, why_closed
+from enbanc.store.checksums import unsound
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.errors import Damaged, StoreError
-from enbanc.store.integrity import checking, lost_chunks, lost_scopes, missed_writes, values
+from enbanc.store.integrity import (
+    catalogue,
+    checking,
+    dependants,
+    lost_chunks,
+    lost_scopes,
+    missed_writes,
+    values,
+)
 from enbanc.store.integrity.inventory import Loss, absent, same, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.inventory import LISTED
-from enbanc.store.opening import open_store
+from enbanc.store.opening import existing_store
 from enbanc.store.tables.sessions import Sessions
 
 _TABLES = layout(MIGRATIONS)
@@ -40,8 +49,8 @@ class Merged(NamedTuple):
 
 
 async def check(address: str | Path) -> list[Loss]:
-    async with await open_store(address, few=True, upgrading=False) as store:
-        return await check_database(store.database)
+    async with existing_store(address) as database:
+        return await check_database(database)
 
 
 async def check_database(database: Database) -> list[Loss]:
@@ -80,14 +89,14 @@ async def lost_in(scratch: Database, wanted: set[Loss], store: Reader) -> set[Lo
 
 async def merge(address: str | Path, copy: str | Path | None) -> Merged:
     """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
-    async with await open_store(address, few=True, upgrading=False) as store:
-        if await checking.recorded(store.database):  # No check uses the indexes that her lists do.
+    async with existing_store(address) as database:
+        if await checking.recorded(database):  # No check uses the indexes that her lists do.
             for table in "sessions", "search_words", "keys", "files", "batches":
-                await store.database.reindex(table)
+                await database.reindex(table)
         if copy is None:
-            return await merge_from(store.database, None)
+            return await merge_from(database, None)
         async with backups.checked(copy) as source:
-            return await merge_from(store.database, source.database)
+            return await merge_from(database, source.database)
 
 
 async def merge_from(database: Database, copy: Reader | None, left: Sequence[Loss] = ()) -> Merged:
@@ -108,6 +117,7 @@ async def merge_from(database: Database, copy: Reader | None, left: Sequence[Los
         for table in tables_of(set(fresh).difference(left)):
             await database.reindex(table)
         order = [
+            "migrations",
             *missed_writes.KINDS,
             "inventory",
             *LISTED,
@@ -137,10 +147,11 @@ async def write_off(address: str | Path) -> list[Loss]:
 
     A session that lacks its row or a page is deleted. One that lacks its newest tokens writes them again.
     """
-    async with await open_store(address, few=True, upgrading=False) as store:
-        database = store.database
+    async with existing_store(address) as database:
         given_up = (await merge_from(database, None)).missing
-        for kind, name in given_up:
+        for loss in given_up:
+            kind, name = loss
+            await values.clear(database, None, loss, give_up=True)
             if kind == "live":
                 await _reopen(database, name, 0, None, b"", 0.0)
             elif kind in ("sessions", "pages", "chunks"):
@@ -148,9 +159,15 @@ async def write_off(address: str | Path) -> list[Loss]:
             elif kind == "scopes":
                 await lost_scopes.give_up(database, name)
             elif kind in LISTED:
+                await dependants.remove(database, loss)
                 await database.transact(unlisting(kind, "i.id = $1", (name,)), lock=kind)
         left = (await merge_from(database, None)).missing
         return [loss for loss in given_up if loss not in left]
+
+
+async def owners(address: str | Path, losses: Iterable[Loss]) -> dict[Loss, str]:
+    async with existing_store(address) as database:
+        return {loss: user for loss in losses if (user := await dependants.owner(database, loss))}
 
 
 def tables_of(losses: Iterable[Loss]) -> set[str]:
@@ -175,6 +192,8 @@ async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
     kind, name = loss
     if kind in missed_writes.KINDS:
         await missed_writes.repeat(database, loss)
+    elif kind == "migrations":
+        await catalogue.note_version_again(database)
     elif kind == "inventory":
         await _list_again(database, *name.split(" ", 1))
     elif kind in LISTED:
@@ -191,14 +210,15 @@ async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
         await database.transact(_HOLD._replace(arguments=(name,)), Statement(sql, (name,)))
     elif kind in ("pages", "live") and copy is not None:
         await _insert_pages(database, copy, name)
-        sql = f"SELECT epoch, sealed, count, tail, dropped FROM live WHERE {same('id', '$1')}"
+        columns = _TABLES["live"].select(["epoch", "sealed", "count", "tail", "dropped"])
+        sql = f"SELECT {columns} FROM live WHERE {same('id', '$1')}"
         for epoch, sealed, count, tail, dropped in await copy.read(sql, name):
             await _reopen(database, name, epoch, (sealed, count), tail, dropped)
 
 
 async def _list_again(database: Database, table: str, name: str) -> None:
     key, kept, _ = LISTED[table]
-    values = ", ".join((f"'{table}'", key, *kept))
+    values = f"'{table}', {_TABLES[table].select([key, *kept], 'NEW')}"
     sql = f"""INSERT INTO inventory ({", ".join(("kind", "id", *kept))})
               SELECT {values} FROM {checking.unlisted(table)} AND {same(key, "$1")} {{for_share}}
               ON CONFLICT DO NOTHING"""
@@ -211,12 +231,12 @@ async def _insert(database: Database, copy: Reader | None, kind: str, name: str)
     copied = [column for column in table.columns if column not in (key, *kept)]
     values = {
         key: "i.id",
-        **{each: f"i.{each}" for each in kept},
+        **{each: _TABLES["inventory"].select([each], "i") for each in kept},
         **{each: f"batch.{each}" for each in copied},
     }
     source, batch = "inventory AS i", None
     if copied:
-        sql = f"SELECT {', '.join(copied)} FROM {kind} WHERE {same(key, '$1')}"
+        sql = f"SELECT {table.select(copied)} FROM {kind} WHERE {same(key, '$1')}"
         if not (rows := await copy.read(sql, name) if copy else ()):
             return
         source, batch = "{batch} CROSS JOIN inventory AS i", batch_of(table.declare(copied), rows[:1])
@@ -243,7 +263,7 @@ async def _insert_pages(database: Database, copy: Reader, session: str) -> None:
     """Those that fit a gap. The copy may number its sessions otherwise."""
     pages = await copy.read(
         f"""SELECT start, stop, data FROM sessions AS s CROSS JOIN pages
-            WHERE {same("s.id", "$1")} AND {same("pages.session", "s.number")}""",
+            WHERE {same("s.id", "$1")} AND {same("pages.session", "s.number")} AND NOT {unsound("pages")}""",
         session,
     )
     insert = """

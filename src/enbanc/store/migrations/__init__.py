@@ -17,6 +17,7 @@ from enbanc.store.migrations import (
     inventory,
     prefix_cache,
     queue,
+    restoring,
     scopes,
     search,
     sign_in,
@@ -52,6 +53,7 @@ MIGRATIONS: Sequence[Migration] = (
     (
         # A part that adds a table or changes a trigger goes after this one.
         *stored_checksums.STEPS,
+        *restoring.STEPS,
     ),
     # The next one goes above this line.
 )

@@ -9,10 +9,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 
 import asyncpg
 
+from enbanc.store.checksums import MISMATCH
 from enbanc.store.database import Batch, Definition, DropTrigger, Only, Reader, Row, Statement, Step, Value
 from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity.inventory import Loss
-from enbanc.store.migrations.stored_checksums import MISMATCH
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
 from enbanc.store.postgres.servers import LOST, Connection, Nodes, distance_s, fetch

@@ -30,7 +30,7 @@ from enbanc.store.sqlite.executor import Reply
 
 _READERS = 2
 _TIMEOUT_S = 30
-_REINDEX_PATIENCE_S = 3600
+_WHOLE_FILE_S = 3600
 _DIALECT = {
     "blob": "BLOB",
     "no_bytes": "x''",
@@ -65,6 +65,7 @@ class SqliteDatabase:
             path.parent.mkdir(parents=True, exist_ok=True)
         except OSError as error:
             raise StoreError(f"cannot create the folder of {path}: {error.strerror}") from error
+        self._path = path
         self._writer = _Child(path, "write")
         self._readers = [_Child(path, "read") for _ in range(_READERS)]
 
@@ -84,7 +85,15 @@ class SqliteDatabase:
     async def reindex(self, table: str) -> None:
         """A blank end of a long row changes its last columns. Any other blank page is beyond this."""
         with contextlib.suppress(Damaged):
-            await self.define([f"REINDEX {table}"], patience_s=_REINDEX_PATIENCE_S)
+            await self.define([f"REINDEX {table}"], patience_s=_WHOLE_FILE_S)
+
+    async def is_malformed(self) -> bool:
+        """Reads every page, in a process of its own, so that no other read waits."""
+        child = _Child(self._path, "read")
+        try:
+            return _last(await child.ask([("PRAGMA quick_check(1)", (), False)], _WHOLE_FILE_S)) != [("ok",)]
+        finally:
+            await child.close()
 
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self.read(sql, *arguments, batch=batch)

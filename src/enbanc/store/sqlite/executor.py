@@ -7,6 +7,7 @@ would stop every other node. A process of its own has neither problem.
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import pickle
 import select
@@ -23,6 +24,7 @@ LENGTH = struct.Struct("<I")
 OLDEST_SQLITE = (3, 35)
 MOVED = 2
 """The `user_version` of a file that a move has closed. It may be out of date, so nodes stop reading."""
+HAS_MOVED = "the store has moved"
 
 Statement = tuple[str, Sequence[Any], bool]
 """SQL, its arguments, and whether they are many rows of arguments."""
@@ -33,6 +35,9 @@ GUARD: Statement = ("", (), False)
 LATE: Statement = ("SELECT 'late'", (), False)
 """Its request is run even if its node has gone."""
 
+_COUNTS = 1 << 30
+"""The count of commits wraps here, below the constant that earlier releases wrote in its place."""
+_WITNESS = struct.Struct("<ii")
 _GONE: Reply = "unavailable", "the node has gone"
 _TRANSIENT = {"BUSY", "LOCKED", "FULL", "IOERR", "NOMEM", "PROTOCOL"}
 
@@ -69,6 +74,7 @@ class Connection(sqlite3.Connection):
 
         self.create_function("damaged", 1, damaged)
         self.create_function("checksum_of", 1, _checksum, deterministic=True)
+        self.create_function("sha256", 1, lambda value: hashlib.sha256(value).digest(), deterministic=True)
 
 
 def _checksum(value: bytes | None) -> bytes | None:
@@ -82,9 +88,15 @@ class Executor:
             raise sqlite3.NotSupportedError(f"SQLite {sqlite3.sqlite_version} is too old; 3.35 is needed")
         self._role, writes = role, role == "write"
         self._turns = os.open(f"{path}-lock" if writes else os.devnull, os.O_CREAT | os.O_RDWR, 0o600)
+        witnessed = _witnessed(path)
         self._connection = open_snapshot(path) if role == "snapshot" else _connect(path)
-        if writes:
-            self._prepare_to_write()
+        try:
+            _require_commits(self._connection, witnessed, path)
+            if writes:
+                self._prepare_to_write()
+        except BaseException:
+            self.close()
+            raise
 
     def _prepare_to_write(self) -> None:
         with self._turn():
@@ -94,7 +106,20 @@ class Executor:
                    PRAGMA journal_size_limit = 67108864"""
             )
             # Recovery after a crash can reveal a commit that never reached the disk. A write flushes it.
-            self._connection.execute("PRAGMA application_id = 0x656E6263")
+            count = self._count_commit()
+            if count == 1:  # Or a log that is lost from its start would leave a file that has no count.
+                self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)")
+            self._witness(count)
+
+    def _count_commit(self) -> int:
+        count = (_commits(self._connection) or 0) % (_COUNTS - 1) + 1
+        self._connection.execute(f"PRAGMA application_id = {count}")
+        return count
+
+    def _witness(self, count: int) -> None:
+        """It is not flushed, and may fail. Either way it is only ever behind."""
+        with contextlib.suppress(OSError):
+            os.pwrite(self._turns, _WITNESS.pack(count, ~count), 0)
 
     def run(
         self, requests: Sequence[Sequence[Statement]], abandoned: Callable[[], bool] = bool
@@ -105,14 +130,33 @@ class Executor:
             if self._role == "read" and self._connection.execute("PRAGMA user_version").fetchone() == (
                 MOVED,
             ):
-                return [("unavailable", "the store has moved")] * len(requests)
+                return [("unavailable", HAS_MOVED)] * len(requests)
             return replies
+        try:
+            replies = self._commit(requests, abandoned)
+        except sqlite3.DatabaseError as error:  # Once SQLite has met a bad page, it refuses the commit.
+            if len(requests) == 1 or _failure(error)[0] != "damaged":
+                raise
+            replies = [self._alone(request, abandoned) for request in requests]
+        return replies
+
+    def _alone(self, request: Sequence[Statement], abandoned: Callable[[], bool]) -> Reply:
+        try:
+            return self._commit([request], abandoned)[0]
+        except (sqlite3.Error, OSError) as error:
+            return _failure(error)
+
+    def _commit(self, requests: Sequence[Sequence[Statement]], abandoned: Callable[[], bool]) -> list[Reply]:
         with self._turn():
             try:
                 self._connection.execute("BEGIN IMMEDIATE")
+                changes = self._connection.total_changes
                 gone = abandoned()  # Its node may have said that it failed, and can no longer undo it.
                 replies = [_GONE if gone and LATE not in each else self._attempt(each) for each in requests]
+                count = self._connection.total_changes != changes and self._count_commit()
                 self._connection.execute("COMMIT")
+                if count:
+                    self._witness(count)
             finally:
                 self._connection.rollback()
         return replies
@@ -147,6 +191,35 @@ class Executor:
             yield
         finally:
             fcntl.flock(self._turns, fcntl.LOCK_UN)
+
+
+def _commits(connection: sqlite3.Connection) -> int | None:
+    """The count in the file's header. None if the file is empty, or an earlier release wrote it last."""
+    [(count,)], [(pages,)] = (connection.execute(f"PRAGMA {x}") for x in ("application_id", "page_count"))
+    return count if pages and 0 <= count < _COUNTS else None
+
+
+def _witnessed(path: str) -> int | None:
+    with contextlib.suppress(OSError, struct.error), open(f"{path}-lock", "rb") as file:
+        count, check = _WITNESS.unpack(file.read())
+        return count if count == ~check else None
+    return None
+
+
+def _require_commits(connection: sqlite3.Connection, witnessed: int | None, path: str) -> None:
+    """SQLite takes a bad frame for the end of its log, and silently undoes every later commit.
+
+    So each commit is counted in the file, and then in the lock file, which must have been read first.
+    """
+    if witnessed is None or (count := _commits(connection)) is None:
+        return
+    if 0 < (lost := (witnessed - count) % _COUNTS) < _COUNTS // 2:
+        error = sqlite3.DatabaseError(
+            f"its last {lost:,} commits are gone, so deletions and revocations may be undone. Restore a "
+            f"backup into a new store. To use this file as it is, stop its nodes and empty {path}-lock"
+        )
+        error.sqlite_errorname = "SQLITE_CORRUPT"
+        raise error
 
 
 def _connect(path: str, first: str = "", options: str = "") -> Connection:

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from enbanc.domain.people import fold
+from enbanc.store.backup.stamps import CLOSED
 from enbanc.store.database import Batch, Database, Row, Statement, rechecked
 from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys, UserRevoked
 from enbanc.store.integrity.inventory import (
@@ -41,6 +42,8 @@ _LOCK = "keys"
 _VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
 _USER = "users.id AS holder, name, firm, admin, email, issuer"
 _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
+_NOT_BEING_FILLED = f"(SELECT 'database a restore has not finished' FROM documents WHERE name = '{CLOSED}')"
+"""A gateway may have opened the store while it was empty. Revocations are restored last."""
 _NOT_LISTED_AS_REVOKED = f"""(SELECT i.revoked_at FROM inventory AS i
     WHERE {same("i.id", "keys.id")} AND (i.kind = 'keys') IS TRUE ORDER BY 1 NULLS LAST LIMIT 1) IS NULL"""
 """A revocation may have missed the row: see `missed_writes.py`."""
@@ -240,6 +243,7 @@ class Accounts:
                 FROM {_KEYS} WHERE keys.id {asked} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}
                 UNION ALL SELECT '', '', '', ruled, FALSE, '', NULL, TRUE FROM ({_FIRM_RULES}) AS firms""",
             [
+                _NOT_BEING_FILLED,
                 in_batch(lost_row("keys", "batch.id", where=_VALID)),
                 in_batch(lost_row("users", f"(SELECT user_id FROM keys WHERE {valid})")),
             ],

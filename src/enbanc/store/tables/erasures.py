@@ -35,7 +35,7 @@ class Erasures:
         if source := batch_ids.source_of(file):
             await self._erase_results(*source)
         else:
-            await self._erase_pieces(file)
+            await self._remove_range("file_pieces", batch_ids.pieces(file))
         await self._database.write(f"DELETE FROM erasures WHERE {same('id', '$1')}", file)
 
     async def erase_due(self) -> None:
@@ -64,10 +64,15 @@ class Erasures:
         await self._remove("batches", [batch for (batch,) in rows])
         return len(rows)
 
-    async def _erase_pieces(self, file: str) -> None:
-        after, end = batch_ids.pieces(file)
-        while ids := await self._held("file_pieces", (after, end), _PIECES_AT_ONCE):
-            await self._remove("file_pieces", ids)
+    async def forget_results(self, batch: str) -> None:
+        """Removes a batch's results and result files, but not its sessions, which stay in her history."""
+        await self._remove("files", [batch_ids.result_file(batch, failed=each) for each in (False, True)])
+        await self._remove_range("batch_results", batch_ids.results(batch))
+
+    async def _remove_range(self, table: str, ends: batch_ids.Range) -> None:
+        after, end = ends
+        while ids := await self._held(table, (after, end), _PIECES_AT_ONCE):
+            await self._remove(table, ids)
             after = ids[-1]
 
     async def _erase_results(self, batch: str, failed: bool) -> None:
@@ -75,6 +80,7 @@ class Erasures:
         if (record := await self._batches.get(batch)) is None:
             return
         await Sessions(self._database).delete_prefills(record.user)  # They may have a line's prompt.
+        file = batch_ids.result_file(batch, failed=failed)
         async for results in self._batches.results(batch):
             if not (places := {each.place for each in results if bool(each.failure) == failed}):
                 continue
@@ -83,10 +89,19 @@ class Erasures:
                     prefix + batch_ids.session(batch, at, 999) for at in (min(places) - 1, max(places))
                 )
                 while ids := await self._held("sessions", (after, end), _SESSIONS_AT_ONCE):
-                    if own := [session for session in ids if int(session[-8:-3]) in places]:
+                    if own := await self._still_held(file, [x for x in ids if int(x[-8:-3]) in places]):
                         await Sessions(self._database).delete_together(record.user, own)
                     after = ids[-1]
             await self._remove("batch_results", [batch_ids.result(batch, place) for place in places])
+
+    async def _still_held(self, file: str, sessions: list[str]) -> list[str]:
+        """All but those that were undeleted since the file's deletion, which a restore repeats."""
+        sql = f"""SELECT id FROM {{batch}} WHERE NOT EXISTS (
+                  SELECT 1 FROM undeletions AS u CROSS JOIN tombstones AS t
+                  WHERE {same("u.id", "batch.id")} AND {same("t.id", "$1")}
+                  AND u.deleted_at >= t.deleted_at)"""
+        rows = await self._database.read(sql, file, batch=Batch("id TEXT", [(each,) for each in sessions]))
+        return [session for (session,) in rows]
 
     async def _held(self, table: str, ids: batch_ids.Range, limit: int) -> list[str]:
         """The first ids in a range, with those of lost rows, which a repair would bring back."""

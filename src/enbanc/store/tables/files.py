@@ -6,9 +6,9 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from enbanc.store.checksums import checked
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, same
 from enbanc.store.integrity.inventory import Loss, lost_row, read_whole, unseen
-from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables import batch_ids
 from enbanc.store.tables.uptime import MINUTES
 

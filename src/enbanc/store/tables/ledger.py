@@ -8,10 +8,11 @@ import structlog
 from msgspec.structs import astuple
 
 from enbanc.domain.session import FinishReason, Session
+from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, same
-from enbanc.store.errors import Unavailable
+from enbanc.store.errors import Damaged, StoreError, Unavailable
 from enbanc.store.integrity.inventory import apart
-from enbanc.store.migrations.stored_checksums import checked
+from enbanc.store.sqlite.executor import HAS_MOVED
 from enbanc.store.tables import segments
 from enbanc.store.tables.sessions import Sessions
 
@@ -64,6 +65,8 @@ class Receipt(msgspec.Struct, frozen=True):
     committed: list[Committed]
     refused: list[Append]
     """The session has ended, has another epoch or position, or met an unheeded dispute: stop writing it."""
+    damaged: list[tuple[Append, Damaged]] = []
+    """These need a row that the store cannot read or write. They have held up no other."""
 
 
 class Ledger:
@@ -117,27 +120,37 @@ class Ledger:
 
         It waits out any outage, so its caller never has to handle an unknown outcome.
         """
-        if len({append.session for append in appends}) != len(appends):
+        if len(by_session := {append.session: append for append in appends}) != len(appends):
             raise ValueError("a batch holds at most one append for each session")
-        batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
         known = "".join(f"{DISPUTE}{server}|" for server in heeded)
-        try:
-            rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False)
-            saved = {session for (session,) in rows}
-        except Unavailable as error:
-            structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
-            saved = await self._settle(appends, known, batch)
+        parts, damaged = await apart(lambda some: self._save(some, by_session, known), list(by_session))
+        saved = set[str]().union(*parts)
         return Receipt(
             [Committed(*astuple(append)) for append in appends if append.session in saved],
-            [append for append in appends if append.session not in saved],
+            [append for append in appends if append.session not in saved and append.session not in damaged],
+            [(by_session[session], error) for session, error in damaged.items()],
         )
+
+    async def _save(self, sessions: list[str], by_session: dict[str, Append], known: str) -> set[str]:
+        appends = [by_session[session] for session in sessions]
+        batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
+        try:
+            rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False)
+            return {session for (session,) in rows}
+        except Unavailable as error:
+            structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
+            return await self._settle(appends, known, batch)
+        except StoreError as error:
+            if str(error).endswith(HAS_MOVED):  # A sound store has no other reason.
+                raise
+            raise Damaged(str(error)) from None
 
     async def _settle(self, appends: Sequence[Append], known: str, batch: Batch) -> set[str]:
         """Repeats a write whose outcome is unknown, then looks at which appends took effect either time."""
         by_session = {append.session: append for append in appends}
         while True:
             try:
-                await self._database.write(_APPEND, known, batch=batch)
+                await self._repeat(known, batch)
                 # If a dispute refused the repeat, the first write may yet land, and must not.
                 await self._database.write(_FENCE, batch=batch)
                 parts, _ = await apart(self._sessions.get_many, list(by_session))
@@ -145,6 +158,14 @@ class Ledger:
                 await asyncio.sleep(_RETRY_S)
                 continue
             return {each.id for part in parts for each in part if _reflects(each, by_session[each.id])}
+
+    async def _repeat(self, known: str, batch: Batch) -> None:
+        try:
+            await self._database.write(_APPEND, known, batch=batch)
+        except Unavailable:
+            raise
+        except StoreError:  # They are fenced off, and then found unsaved.
+            pass
 
 
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,

@@ -6,9 +6,9 @@ import time
 import msgspec
 
 from enbanc.domain.search import distinct_words, query_words
+from enbanc.store.checksums import checked
 from enbanc.store.database import Database, Statement
 from enbanc.store.integrity.inventory import Loss, lost, lost_row, read_whole, same, unlisting
-from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables.registry import Registry
 
 MOST_PRECEDENTS = 2000

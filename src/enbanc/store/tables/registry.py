@@ -4,9 +4,9 @@ import secrets
 
 import msgspec
 
+from enbanc.store.checksums import checked
 from enbanc.store.database import Database, Statement
 from enbanc.store.integrity.inventory import Loss, lost_row, read_whole, same, unlisting
-from enbanc.store.migrations.stored_checksums import checked
 from enbanc.wire.identity.credentials import grants_document
 
 CHANGE = "change/"

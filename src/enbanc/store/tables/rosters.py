@@ -5,11 +5,11 @@ import time
 import msgspec
 
 from enbanc.domain.roster import Roster
+from enbanc.store.checksums import checked
 from enbanc.store.database import Database, Statement
 from enbanc.store.errors import RosterChanged, RosterRetired
 from enbanc.store.integrity.inventory import lost, lost_row, read_whole, same
 from enbanc.store.lookups import Lookups
-from enbanc.store.migrations.stored_checksums import checked
 
 
 class RosterRecord(msgspec.Struct, frozen=True):

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import label_key
 from enbanc.store.backup.stamps import LINEAGE
+from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.errors import Damaged
-from enbanc.store.migrations.stored_checksums import checked
 
 NEW = -1
 """As `hidden_at`: the version that the write of this Hide will make."""
@@ -168,7 +168,8 @@ class Scopes:
                AND NOT EXISTS (SELECT 1 FROM sessions WHERE sessions.id = inventory.id)""",
             f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
             """inventory WHERE kind || '' = 'scopes'
-               AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)""",
+               AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)
+               AND id NOT IN (SELECT DISTINCT user_id || ' ' || scope FROM session_scopes)""",
             f"terms WHERE {unused('terms.user_id', 'terms.matter')}",
         ):
             await self._database.write(f"DELETE FROM {sql}")

@@ -12,9 +12,9 @@ import zlib
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from enbanc.store.checksums import unsound
 from enbanc.store.database import Batch, Database, Row, Value, rechecked
 from enbanc.store.integrity.inventory import lost_row, of_kind, read_whole, same, unseen
-from enbanc.store.migrations.stored_checksums import unsound
 from enbanc.store.tables import chunks
 from enbanc.store.tables.sessions import is_prefill, number_of
 

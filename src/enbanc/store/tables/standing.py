@@ -6,8 +6,8 @@ from typing import NamedTuple
 import msgspec
 
 from enbanc.store.base import Store
+from enbanc.store.checksums import checked, unsound
 from enbanc.store.integrity.inventory import lost, proven, proving
-from enbanc.store.migrations.stored_checksums import checked, unsound
 from enbanc.store.tables.ledger import DISPUTE
 
 _CAP, _SETTLED = "standing/cap/", "settled/"

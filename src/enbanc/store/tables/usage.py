@@ -14,9 +14,9 @@ from datetime import date
 import msgspec
 
 from enbanc.domain.usage import FirmUsage, Period, Totals
+from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.integrity.inventory import in_batch, lost, lost_row, read_whole
-from enbanc.store.migrations.stored_checksums import checked
 
 MOST_ENTRIES = 10_000
 """That one write moves."""

@@ -1,0 +1,20 @@
+"""Stops a user whose Hides a restore may have lost, until she has been told."""
+
+from enbanc.domain.request import RequestError
+from enbanc.gateway.masking.masker import Context
+from enbanc.store import Store
+from enbanc.store.tables.forgotten import Forgotten
+from enbanc.store.tables.scopes import is_matter
+
+NOTICE = (
+    "the store was restored from a backup, and terms that you hid since then may be forgotten. "
+    "Nothing was sent to the firms. Check the masking, hide those terms again, and then send this again"
+)
+
+
+async def require_told(store: Store, context: Context | None, *, is_seen: bool) -> None:
+    """The refusal `is_seen` unless it goes to a prefill or a batch's line. Only then does it tell her."""
+    if context is None or not context.read.era or not (is_matter(context.own) or context.sources.sessions):
+        return  # It has `mask: false`, the store was never restored, or no earlier Hide could apply.
+    if await Forgotten(store.database).is_news_to(context.user, telling=is_seen):
+        raise RequestError(NOTICE, "mask")

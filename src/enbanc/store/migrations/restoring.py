@@ -1,0 +1,25 @@
+"""Part of version 8: what a repair and a restore need to tell one history from another.
+
+A scope's entry gets the digest of its choices. Its revision alone cannot show that a copy has the latest,
+since a conversion or a restore gives the same revision to other choices.
+"""
+
+from enbanc.store.checksums import unsound
+from enbanc.store.database import Migration, Trigger
+
+_NOTE = """INSERT INTO inventory (kind, id, number, count, choices_sum)
+           SELECT 'scopes', NEW.user_id || ' ' || NEW.scope, NEW.revision, NEW.names, sha256(NEW.choices)"""
+_IF_LISTED = (
+    "ON CONFLICT (id, kind) DO UPDATE SET choices_sum = excluded.choices_sum "
+    "WHERE inventory.id || '' = excluded.id"
+)
+_BODY = f"{_NOTE} WHERE TRUE {_IF_LISTED};"
+
+STEPS: Migration = (
+    "ALTER TABLE inventory ADD COLUMN choices_sum {blob}",
+    f"{_NOTE} FROM scopes AS NEW WHERE NOT {unsound('scopes', alias='NEW')} {_IF_LISTED}",
+    Trigger("digest_scopes", "INSERT ON scopes", "TRUE", _BODY),
+    Trigger("redigest_scopes", "UPDATE OF choices ON scopes", "TRUE", _BODY),
+    # A restore has opened it again, though it had completed. Its started lines must finish.
+    "ALTER TABLE batches ADD COLUMN had_completed BOOLEAN NOT NULL DEFAULT FALSE",
+)
