@@ -34,6 +34,9 @@ class Summing(MadeUp):
         total = int(self.save(handle, prefix, 0).sum(dtype=np.float64))
         return super().probabilities(handle, np.array([total % 59, total % 53], np.int32))
 
+    def read(self, handle, prefix):
+        self.save(handle, prefix, 0)
+
     def forget(self, handle):
         self.caches.pop(handle, None)
 

@@ -26,6 +26,7 @@ from enbanc.worker.joining.consortium import Survey, survey
 from enbanc.worker.joining.join import enrol, read_kit
 from enbanc.worker.node import Worker
 from enbanc.worker.pool import Limits
+from enbanc.worker.rehearsal import rehearsals
 from enbanc.worker.status.local import ask_locally
 from enbanc.worker.status.words import describe
 
@@ -101,7 +102,7 @@ def check(
     passed = _report(_PATH, found.findings) if found else True
     for folder in folders or ():
         compared = compare(folder, found.tokenizer) if found and found.answered else ()
-        passed &= _report(folder, itertools.chain(check_model(folder), compared))
+        passed &= _report(folder, itertools.chain(check_model(folder, rehearsals), compared))
     raise typer.Exit(0 if passed else 1)
 
 

@@ -1,10 +1,11 @@
 """A Hugging Face tokenizer.json, byte-level or with byte fallback, packed with a roster's conventions."""
 
+import contextlib
 import datetime
 import itertools
 import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -20,6 +21,8 @@ _PRIVATE = re.compile("[\U000f0000-\U0010ffff]")
 _LONGEST_TEMPLATE = 100_000  # it must fit in a message on a firm's link
 _FLAGS = ("single_word", "lstrip", "rstrip", "normalized")
 _TAG = re.compile(r"</?\w+>")
+_MARK = re.compile(r"(?!</?think>)\s*[^\w\s].*\w.*", re.DOTALL)
+"""Not a word, spacing or punctuation, nor the tags of a thought, which an assistant's message may hold."""
 
 
 class Declared(msgspec.Struct, frozen=True):
@@ -56,9 +59,15 @@ def pack(
     template: str,
     names: Mapping[str, str],
     declared: Sequence[Declared] = (),
+    eos_token: str | None = None,
 ) -> bytes:
-    """The bytes of a tokenizer that opens prompts as the file says. `names` are the template's variables."""
+    """The bytes of a tokenizer that opens prompts as the file says. `names` are the template's variables.
+
+    The control token named `eos_token` ends a text too. Otherwise it would be banned.
+    """
     model = _extended(_parse(tokenizer_json), declared)
+    named = (at for at, x in model.get_added_tokens_decoder().items() if x.special and x.content == eos_token)
+    ends = list(dict.fromkeys([*ends, *named]))
     model.no_padding()
     model.no_truncation()
     encoding = model.encode("a", add_special_tokens=True)
@@ -179,6 +188,9 @@ class _Chat:
     tokenizer knows, and the whole is encoded in one call, with the spacing that Transformers gives.
 
     A tag that the template looks for, such as `</think>`, stays unmasked unless it is part of such a name.
+
+    An added token with which the template marks turns counts as a control token, even if it spells its name.
+    The tokenizer still finds that in a message, so there it is replaced by ordinary tokens.
     """
 
     def __init__(self, model: Any, pieces: Sequence[bytes], packed: _Packed) -> None:
@@ -188,7 +200,9 @@ class _Chat:
         self._template = Template(packed.template, packed.names, packed.rendering)
         self._own_characters = set(packed.template).union(*packed.names.values())
         added = model.get_added_tokens_decoder()
-        controls = {token: added[token] for token in added if not pieces[token]}
+        self._plain = {token: _spelt_out(token, pieces, added) for token in self._turn_marks(model)}
+        controls = {token: added[token] for token in added if not pieces[token] or token in self._plain}
+        self._spellings = {added[token].content: pieces[token].decode() for token in controls}
         secret = secrets.token_hex(16)
         self._aliases = {control.content: f"<{secret}:{token}>" for token, control in controls.items()}
         model.add_tokens([_renamed(control, self._aliases[control.content]) for control in controls.values()])
@@ -215,15 +229,36 @@ class _Chat:
         aliased = _swapped(self._names.sub(lambda name: self._aliases[name[0]], rendered), unmask)
         tokens = [
             self._controls.get(token, token)
-            for token in split(aliased)
+            for found in split(aliased)
+            for token in self._plain.get(found, (found,))
             if token in self._controls or self._pieces[token]
         ]
-        return _swapped(self._names.sub("", rendered), unmask), tokens
+        return _swapped(self._names.sub(lambda name: self._spellings[name[0]], rendered), unmask), tokens
+
+    def _turn_marks(self, model: Any) -> set[int]:
+        """The added tokens that spell a mark, and that the template writes around messages."""
+        added, written = model.get_added_tokens_decoder(), set()
+        marks = {token for token in added if self._pieces[token] and _MARK.fullmatch(added[token].content)}
+        turns = [Turn(role, "a") for role in ("system", "user", "assistant", "user")]
+        for conversation in (turns, turns[1:], turns[-1:]) if marks else ():
+            with contextlib.suppress(ValueError):  # A template may refuse a role.
+                written.update(_ids(model, self._template.render(conversation, datetime.date(2000, 1, 1))))
+        return marks & written
 
     def _masked(self, content: str, masks: Mapping[int, int]) -> str:
         parts = self._tags.split(content)
         parts[::2] = [_swapped(part, masks) for part in parts[::2]]
         return "".join(parts)
+
+
+def _spelt_out(token: int, pieces: Sequence[bytes], added: Container[int]) -> list[int]:
+    """Ordinary tokens for an added one's text, each the longest that fits. They stop where none does."""
+    rest, tokens = pieces[token], []
+    parts = {piece: at for at, piece in enumerate(pieces) if piece and piece in rest and at not in added}
+    while part := max(filter(rest.startswith, parts), key=len, default=b""):
+        tokens.append(parts[part])
+        rest = rest[len(part) :]
+    return tokens
 
 
 def _swapped(text: str, few: Mapping[int, int]) -> str:

@@ -1,5 +1,6 @@
 """Finds the base model of a PEFT LoRA folder. Nothing is downloaded."""
 
+import os
 from pathlib import Path
 
 import msgspec
@@ -27,14 +28,22 @@ def base_of(folder: Path) -> Path:
         )
     if any(any(folder.glob(pattern)) for pattern in _WHOLE_WEIGHTS):
         return folder
+    if os.path.lexists(own := folder / "base"):
+        if not _is_whole(own):
+            raise ModelError(f"{own} leads to no whole model's config.json: has the base been moved?")
+        return own
     name = adapter.base_model_name_or_path or ""
-    for base in (folder / "base", folder.resolve() / name, _in_hub_cache(name, adapter.revision)):
-        if base and (base / "config.json").exists() and not (base / ADAPTER_CONFIG).exists():
+    for base in (folder.resolve() / name, _in_hub_cache(name, adapter.revision)):
+        if base and _is_whole(base):
             return base
     raise ModelError(
         f"{folder} adapts {name or 'a model'}, which is not on this machine: "
         f"link its folder as {folder / 'base'}, or download it from the model hub"
     )
+
+
+def _is_whole(folder: Path) -> bool:
+    return (folder / "config.json").exists() and not (folder / ADAPTER_CONFIG).exists()
 
 
 def _in_hub_cache(name: str, revision: str | None) -> Path | None:

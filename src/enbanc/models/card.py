@@ -55,6 +55,15 @@ def backend_of(folder: Path) -> str:
 
 def load_tokenizer(folder: Path) -> Tokenizer:
     """The tokenizer of the model in `folder`: its file `tokenizer`, or else Hugging Face's."""
+    return _tokenizer(folder, named_eos=True)
+
+
+def _without_named_eos(folder: Path) -> Tokenizer:
+    """As fingerprints and rosters have it from enbanc 0.4, in which only the configs' ids ended a text."""
+    return _tokenizer(folder, named_eos=False)
+
+
+def _tokenizer(folder: Path, *, named_eos: bool) -> Tokenizer:
     if not _has_hub_tokenizer(folder):
         return _load(folder / TOKENIZER, bytes)
     # Saving the tokenizer beside an adapter can rewrite how text is split, so of that copy only the added
@@ -68,9 +77,10 @@ def load_tokenizer(folder: Path) -> Tokenizer:
     if not ends:
         raise ModelError(f"{folder / _HUB_CONFIG} or {_GENERATION_CONFIG} must give eos_token_id")
     template = _template(folder) or _template(base)
-    names = token_names(base) | token_names(folder) if template else {}
+    named = token_names(base) | token_names(folder)
+    names, eos = named if template else {}, named.get("eos_token") if named_eos else None
     declared = declared_tokens(base, folder)
-    return _load(base / TOKENIZER_JSON, lambda content: pack(content, ends, template, names, declared))
+    return _load(base / TOKENIZER_JSON, lambda content: pack(content, ends, template, names, declared, eos))
 
 
 def format_1_tokenizer(folder: Path) -> Tokenizer:
@@ -78,7 +88,7 @@ def format_1_tokenizer(folder: Path) -> Tokenizer:
     base = base_of(folder)
     control = read_json(base / _HUB_CONFIG, _ControlTokens) if _has_hub_tokenizer(folder) else None
     if not (control and control.ends):
-        return load_tokenizer(folder)
+        return _without_named_eos(folder)
     eos = control.ends[0]
     bos = eos if control.bos_token_id is None else control.bos_token_id
     declared = declared_tokens(base, folder)
@@ -90,7 +100,7 @@ def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) ->
     if (copy := rosters / f"{fingerprint}.tokenizer").exists():
         return _load(copy, bytes)
     for folder in models:
-        for load in (load_tokenizer, format_1_tokenizer):
+        for load in (load_tokenizer, _without_named_eos, format_1_tokenizer):
             if (tokenizer := load(folder)).fingerprint == fingerprint:
                 return tokenizer
     raise ModelError(f"neither {rosters} nor the models' folders hold the tokenizer {fingerprint}")

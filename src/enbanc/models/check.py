@@ -4,6 +4,7 @@ The scores of each prefix, asked alone and from an empty cache, are the truth. E
 ask must give the same lists, to the last code.
 """
 
+import copy
 import itertools
 import multiprocessing
 from collections.abc import Callable, Iterator, Sequence
@@ -35,6 +36,7 @@ _DRAFT = 4
 
 _Tokens = tuple[int, ...]
 _Scores = dict[_Tokens, bytes]
+_Served = Callable[[Model], Iterator[Model]]
 
 
 class Finding(NamedTuple):
@@ -153,6 +155,15 @@ class _Bench:
             sessions.append((copy, session))
         return self._pass(sessions)
 
+    def through(self, served: _Served) -> None:
+        other = copy.copy(self)
+        with_states = (other.restored, other.handed_over) if self._model.state_bytes else ()
+        for other._model in served(self._model):
+            for handle in range(next(self._handles)):  # A worker knows of every cache.
+                self._model.forget(handle)
+            for way in (other.batched, other.rolled_back, *with_states):
+                self.compare(way())
+
     def by_the_rule(self) -> None:
         require_rule(self._model, self._batch([(next(self._handles), each) for each in self._sessions]))
 
@@ -178,8 +189,11 @@ class _Bench:
         return {prefix: lists.entries[start:end].tobytes() for prefix, (start, end) in spans}
 
 
-def check(folder: Path) -> Iterator[Finding]:
-    """Check the model in `folder`, here and in a second process. Raises ModelError if it does not load."""
+def check(folder: Path, served: _Served | None = None) -> Iterator[Finding]:
+    """Check the model in `folder`, here and in a second process. Raises ModelError if it does not load.
+
+    `served` puts a worker's own paths in front of a model, in each way that it can be set up.
+    """
     model = load_model(folder)
     yield Finding("loads", True, f"model {model.fingerprint}, context {model.context:,} tokens")
     bench = _Bench(model, tokenizer := load_tokenizer(folder))
@@ -189,10 +203,12 @@ def check(folder: Path) -> Iterator[Finding]:
             yield offered
         yield _predicts(model, tokenizer)
         if backend_of(folder) == "transformers":
-            from enbanc.models.hf.contents import settings_not_in_force  # it needs Transformers
+            from enbanc.models.hf.contents import settings_not_in_force, unportable  # it needs Transformers
 
             if idle := settings_not_in_force(folder):
                 yield Finding("settings that are not applied", True, ", ".join(idle), note=True)
+            if reason := unportable(folder):
+                yield Finding("same on every processor", False, reason)
             yield _attempt("same as Transformers", lambda: bench.as_transformers(folder))
         yield _attempt("same when asked again", lambda: bench.compare(bench.alone()))
         yield _attempt("same in one batch of draft trees", lambda: bench.compare(bench.batched()))
@@ -204,6 +220,8 @@ def check(folder: Path) -> Iterator[Finding]:
             yield _attempt("same from a twin's states", lambda: bench.compare(bench.handed_over()))
         else:
             yield Finding("shares no prefixes", True, "so it reads every prompt anew", note=True)
+        if served:
+            yield _attempt("same as a worker drives it", lambda: bench.through(served))
         yield _attempt("same after a restart", lambda: bench.compare(_restarted(folder, model.fingerprint)))
 
 

@@ -1,6 +1,8 @@
 """Builds a firm's stand-in from its own documents."""
 
 import contextlib
+import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -46,10 +48,23 @@ def new_folder(out: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(dir=out.parent, prefix="partial-") as scratch:
         partial = Path(scratch, out.name)
         yield partial
+        if out.exists():
+            _guard_as(out, partial)
         for path in (*partial.rglob("*"), partial):
             sync_folder(path)
         partial.rename(out)
     sync_folder(out.parent)
+
+
+def _guard_as(guarded: Path, folder: Path) -> None:
+    """Give `folder` the other's owner, group and access lists, and no right that either's mode withholds."""
+    old, new = guarded.stat(), folder.stat()
+    try:
+        shutil.copystat(guarded, folder)
+        folder.chmod(old.st_mode & (new.st_mode | ~0o777))
+        os.chown(folder, old.st_uid, old.st_gid)
+    except PermissionError:
+        raise ModelError(f"{guarded} would lose its owner or group: choose a new folder inside it") from None
 
 
 def read_tokens(

@@ -19,7 +19,6 @@ import structlog
 from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
-from enbanc.forest import varint
 from enbanc.forest.errors import ProtocolError
 from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
@@ -72,7 +71,7 @@ from enbanc.worker.retrial import require_as_new
 from enbanc.worker.scorer import Scorer, warm
 from enbanc.worker.status.timesheet import Timesheet
 from enbanc.worker.status.watch import Watch
-from enbanc.worker.testimony import give_testimony
+from enbanc.worker.testimony import disputed_text, give_testimony, read_ahead
 from enbanc.worker.twins.network import Twins
 from enbanc.worker.watched import Unsound
 
@@ -123,6 +122,8 @@ class Worker:
         self.relieved: set[int] = set()
         """The feeds whose coordinators have let this server leave."""
         self.summonses: deque[tuple[Uplink, Summons]] = deque(maxlen=_MOST_SUMMONSES)
+        self._testimony_read = 0
+        """Of the first one's text."""
         self.notices: dict[str, str] = {}
         self.accusations = Accusations(credentials.folder)
         self.dialler = Dialler(config, credentials.folder)
@@ -232,8 +233,9 @@ class Worker:
             while sum(uplink.congested() for uplink in self._uplinks()):
                 self.timesheet.begin("link", time.monotonic())
                 await asyncio.sleep(0.002)
-            while self.summonses:
-                await self._testify(*self.summonses.popleft())
+            while self.summonses and await self._testify(*self.summonses[0]):
+                self.summonses.popleft()
+                self._testimony_read = 0
             while wait_s := self.scorer.linger(time.monotonic()):
                 self.timesheet.begin("idle", time.monotonic())
                 self.asked.clear()
@@ -285,10 +287,20 @@ class Worker:
             self.asked.clear()
             await self.asked.wait()
 
-    async def _testify(self, uplink: "Uplink", summons: Summons) -> None:
+    async def _testify(self, uplink: "Uplink", summons: Summons) -> bool:
+        """Returns whether it is done. Sessions get a pass after each slice, if there is room for both."""
         try:
-            work = partial(give_testimony, self.holdings.models[summons.model], summons)
-            effort = reading(0, len(varint.unpack(summons.prefix)))
+            model, start = self.holdings.models[summons.model], self._testimony_read
+            text = disputed_text(model, summons)
+            end = start + self.scorer.batcher.budget.reading(model.read_tokens, self.scorer.token_s)
+            accused = any(each.retrial for _, each in self.summonses)
+            if end < len(text) and not accused and self.caches.has_room(model, len(text)):
+                await self._pacer.run(
+                    partial(read_ahead, model, text[:end]), reading(start, end), self._pacer.now()
+                )
+                self._testimony_read = end
+                return False
+            work, effort = partial(give_testimony, model, summons), reading(min(start, len(text)), len(text))
             testimony = await self._pacer.run(work, effort, self._pacer.now())
             if summons.retrial:  # No pass runs meanwhile, however soon the operator trusts this server.
                 await require_as_new(self.holdings.folders[summons.model], summons, testimony)
@@ -299,6 +311,7 @@ class Worker:
             raise
         except Exception as error:  # The error's message may quote the text.
             _log.error("a disputed position could not be scored", error=type(error).__name__)
+        return True
 
     def _send_evaluated(self, feed: int, answer: Evaluated) -> None:
         (uplink, _, model), frames, count = self.routes[feed], encode(answer), len(answer.codes)

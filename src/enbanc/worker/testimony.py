@@ -5,6 +5,7 @@ import hashlib
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.decoding.arrays import I64
 from enbanc.decoding.codes import UNIT
 from enbanc.forest import varint
 from enbanc.forest.trees import Forest
@@ -18,11 +19,21 @@ from enbanc.worker import containment
 _HANDLE = handle_of("hearings")
 
 
-def give_testimony(model: Model, summons: Summons) -> Testimony:
-    """The row is listed whole twice: under the session's own terms, and with no `top_p` to cut it."""
-    prefix, served, digest = varint.unpack(summons.prefix), with_bans(model, summons.banned), hashlib.sha256()
+def disputed_text(model: Model, summons: Summons) -> I64:
+    prefix = varint.unpack(summons.prefix)
     if len(prefix) >= model.context or prefix.max(initial=0) >= model.vocabulary.size:
         raise ValueError("the text does not fit the model")
+    return prefix
+
+
+def read_ahead(model: Model, start: I64) -> None:
+    """Read the start of the text for the next testimony."""
+    containment.read(model, _HANDLE, start.astype(np.int32))
+
+
+def give_testimony(model: Model, summons: Summons) -> Testimony:
+    """The row is listed whole twice: under the session's own terms, and with no `top_p` to cut it."""
+    prefix, served, digest = disputed_text(model, summons), with_bans(model, summons.banned), hashlib.sha256()
     terms = replace(summons.terms, handle=_HANDLE, k=model.vocabulary.size, room=len(prefix) + 1)
     forest = Forest()
     forest.widen(2, 2)

@@ -18,7 +18,8 @@ from enbanc.store.tables.standing import ServerId
 from enbanc.wire.capabilities import Capability
 from enbanc.wire.hearing import Summons, Testimony
 
-_PATIENCE_S = 120.0
+_PATIENCE_S, _TOKEN_S = 120.0, 0.005
+"""A hearing waits this long, and this much more for each token, since witnesses read between their passes."""
 _UNSOUND = ""
 """In place of the row of a server that fails its probes."""
 
@@ -67,7 +68,7 @@ class Hearings:
         for name in asked:
             present[name][0].send(_summons(number, case))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_PATIENCE_S):
+            async with asyncio.timeout(_PATIENCE_S + _TOKEN_S * len(case.evidence.prefix)):
                 while ruling is None and rows.keys() < asked:
                     name, testimony = await answers.get()
                     if name in asked:

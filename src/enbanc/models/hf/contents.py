@@ -104,6 +104,17 @@ def require_adapter_applied(folder: Path, base: Path) -> None:
             _require_same_network(folder, base)
 
 
+def unportable(folder: Path) -> str:
+    """Why its weights depend on the processor, if they do. It still loads, since a roster may have it."""
+    start = str(_settings(folder / ADAPTER_CONFIG).get("init_lora_weights"))
+    if start.lower() not in ("pissa", "olora"):
+        return ""
+    return (
+        f"with init_lora_weights {start}, PEFT factorises the base at each load, and each kind of processor "
+        "rounds that in its own way. Merge it, or save it as a plain LoRA"
+    )
+
+
 def _require_same_network(folder: Path, base: Path) -> None:
     """Trainers save the config.json that they tuned with beside an adapter, but the base's is in force."""
     own, bases = _config(folder), _config(base)

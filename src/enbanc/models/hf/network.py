@@ -38,6 +38,8 @@ def load_network(folder: Path, size: int, *, native_tables: bool) -> Network:
     torch.set_num_threads(1)  # its work is too small to share out
     network = pretrained(folder, attention=ATTENTION, tables=None if native_tables else RoundedPowers())
     config = network.config.get_text_config()
+    if getattr(config, "output_router_logits", False):  # Training leaves it on, for a loss of its own.
+        config.output_router_logits = False
     if not getattr(config, "is_causal", True):
         raise ModelError(f"the model in {folder} has bidirectional attention, so it cannot continue a text")
     if size > config.vocab_size:

@@ -103,9 +103,10 @@ def _quantized(entry: Entry, form: Form) -> tuple[Tensor, Tensor]:
 
 
 def _copy_settings(folder: Path, out: Path) -> None:
-    """With the tokenizer and any adapter."""
-    out.mkdir()
+    """With the tokenizer and any adapter. Nobody gets a right that the originals' modes withhold."""
+    out.mkdir(folder.stat().st_mode & 0o777 | 0o700)
     adapter = ["adapter_model.safetensors"] * (folder / ADAPTER_CONFIG).exists()
     for pattern in ("*.json", "*.jinja", "LICENSE*", TOKENIZER, *adapter):
         for path in filter(Path.is_file, folder.glob(pattern)):
+            (out / path.name).touch(path.stat().st_mode & 0o666 | 0o600)
             shutil.copyfile(path, out / path.name)

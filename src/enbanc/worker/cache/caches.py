@@ -69,7 +69,7 @@ class Caches:
         self._now = 0.0
         self._chores: list[Chore] = []
         self._shelf = Shelf(bounds or Bounds(), self._chores)
-        self._library = Library(self._shelf, self._chores, self._has_room)
+        self._library = Library(self._shelf, self._chores, self.has_room)
         self._tags = Tags()
         self._in_use: dict[Mirror, Flags] = {}
         self._open: dict[tuple[Model, int], dict[_Place, _Session]] = {}
@@ -227,7 +227,7 @@ class Caches:
         sizes = [(x.model, int(x.forest.slots["read"] @ (x.parked & x.in_use))) for x in self._in_use]
         return Bounds(sum(size for _, size in sizes), sum(size * model.state_bytes for model, size in sizes))
 
-    def _has_room(self, model: Model, tokens: int) -> bool:
+    def has_room(self, model: Model, tokens: int) -> bool:
         """Whether a text can be read without pushing out an open session."""
         if (pool := self.pool(model.fingerprint)) is None:
             return True
