@@ -202,9 +202,11 @@ class TransformersModel(Model):
         """Workers keep within `open_tokens`, counting a long text once. A drafter has no limit but this."""
         if (held := sum(map(len, self._caches.values()))) <= self._room:
             return
-        for handle, long in list(self._caches)[:-spare]:
+        keys = list(self._caches)
+        for handle, long in keys[: len(keys) - spare]:
             outgrown = not long and (handle, True) in self._caches
-            if held > (self._room if outgrown else 2 * self._room):
+            recent = (handle, long) in keys[-2:]  # A probe must not push out the one text that fills it.
+            if held > (self._room if outgrown else 2 * self._room) and (outgrown or not recent):
                 held -= len(self._caches.pop((handle, long)))
 
     def _answer(self, sessions: Sequence[_Asked]) -> list[F32]:
@@ -255,7 +257,7 @@ class TransformersModel(Model):
             answers.update(zip(own.tolist(), result, strict=True))
         for cache, _ in sessions:
             cache.advance(len(cache))
-        self._evict(spare=max(len(sessions), 2))  # A probe must not push out the one text that fills it.
+        self._evict(spare=len(sessions))
         return [answers[row] for row in asked]
 
     def _profile(self) -> bytes:
