@@ -1,7 +1,6 @@
 """Text as Word paragraphs, with the direction of each script and with tracked changes."""
 
 import itertools
-import re
 import unicodedata
 from collections.abc import Iterator, Sequence
 
@@ -13,7 +12,6 @@ from docx.text.paragraph import Paragraph
 
 from enbanc.gateway.page.redline import Piece
 
-_BLANK_LINES = re.compile(r"\n{2,}")
 _RIGHT_TO_LEFT = {"L": False, "R": True, "AL": True}
 _TRACKED = {"inserted": "w:ins", "deleted": "w:del"}
 
@@ -21,9 +19,11 @@ _TRACKED = {"inserted": "w:ins", "deleted": "w:del"}
 def add_paragraphs(word: Document, parts: Sequence[Piece]) -> None:
     """A blank line ends a paragraph. If it was inserted or deleted, so is the paragraph's mark."""
     waiting: list[Piece] = []
+    alike = itertools.groupby(parts, lambda part: part.kind)
+    parts = [Piece(kind, "".join(part.text for part in group)) for kind, group in alike]
     for at, part in enumerate(parts):
         text = part.text.lstrip("\n") if at == 0 else part.text
-        *ended, rest = _BLANK_LINES.split(text.rstrip("\n") if at == len(parts) - 1 else text)
+        *ended, rest = (text.rstrip("\n") if at == len(parts) - 1 else text).split("\n\n")
         for last in ended:
             write(paragraph := word.add_paragraph(), [*waiting, Piece(part.kind, last)])
             waiting = []

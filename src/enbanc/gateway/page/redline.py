@@ -3,17 +3,19 @@
 import difflib
 import itertools
 import re
-from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
 from enbanc.domain.session import Session
+from enbanc.gateway.page.reach import last_shared_sentence, sentence_bounds
 
 _WORDS = re.compile(r"\s*(?:\w+|[^\w\s])|\s+")
 """Each has the space before it, so that a change does not leave stray spaces unchanged inside it."""
 _MOST_STEPS = 10_000_000
 """About a second's work. Comparing can take cubic time, on a long text that repeats itself."""
+_FIRM = 3
+"""So many words in a row, in a sentence that both texts have, are not the same by chance."""
 
 
 class Piece(msgspec.Struct):
@@ -30,6 +32,13 @@ class Redline(msgspec.Struct):
     parts: list[Piece]
     unreached: str = ""
     """The end of the earlier clause, if the revision was cut off or stopped, or is not there yet."""
+    unplaced: str = ""
+    """The text of the last part, if it is too unfinished to show which words it replaces or repeats."""
+
+    def whole_clause(self) -> list[Piece]:
+        """The revision as far as it can be placed, and then the rest of the earlier clause."""
+        placed = self.parts[:-1] if self.unplaced else self.parts
+        return [*placed, Piece("kept", self.unreached)] if self.unreached else placed
 
 
 class _Matcher(difflib.SequenceMatcher[str]):
@@ -61,29 +70,60 @@ def redline(session: Session, text: str, *, whole: bool) -> Redline:
     if not earlier:
         return Redline([Piece("kept", clause)])
     old, new = _WORDS.findall(earlier[-1]), _WORDS.findall(clause)
-    steps = _Matcher(old, new).get_opcodes()
+    found = Redline(_changes(old, new)) if whole else _broken_off(old, new)
+    found.parts = [part for part in found.parts if part.text]
+    return found
+
+
+def _changes(old: list[str], new: list[str]) -> list[Piece]:
     parts = []
-    old_at = new_at = 0
-    for change, old_from, old_to, new_from, new_to in steps if whole else steps[: _reached(steps)]:
+    for change, old_from, old_to, new_from, new_to in _Matcher(old, new).get_opcodes():
         before, after = "".join(old[old_from:old_to]), "".join(new[new_from:new_to])
         changed = [Piece("deleted", before), Piece("inserted", after)]
         parts += [Piece("kept", after)] if change == "equal" else changed
-        old_at, new_at = old_to, new_to
+    return parts
+
+
+def _broken_off(old: list[str], new: list[str]) -> Redline:
+    old_at, new_at = _joint(old, new)
+    parts = _changes(old[:old_at], new[:new_at])
     unreached, last = "".join(old[old_at:]), "".join(new[new_at:])
-    is_mid_word = unreached.startswith(last)
-    parts.append(Piece("kept" if is_mid_word else "inserted", last))
-    return Redline([part for part in parts if part.text], unreached.removeprefix(last))
+    if unreached.startswith(last):
+        return Redline([*parts, Piece("kept", last)], unreached.removeprefix(last))
+    return Redline([*parts, Piece("inserted", last)], unreached, last if unreached.strip() else "")
 
 
-def _reached(steps: Sequence[tuple[str, int, int, int, int]]) -> int:
-    """How many of these steps lead to the start of the earlier clause that is fewest edits from the revision.
+def _joint(old: list[str], new: list[str]) -> tuple[int, int]:
+    """The last places at which `old` can take over from `new`: within shared words, or between sentences."""
+    old_bounds, new_bounds = sentence_bounds(old), sentence_bounds(new)
+    theirs, ours = last_shared_sentence(old, new) or (range(0), range(0))
+    new_end = max(ours.stop, new_bounds[-1])
+    ahead = old[theirs.start : theirs.stop + 2 * (new_end - ours.start)]
+    old_at, new_at = _reached(ahead, new[ours.start : new_end])
+    old_at, new_at = theirs.start + old_at, ours.start + new_at
+    if old_at in old_bounds and old_at not in theirs:
+        return old_at, max(new_at, new_bounds[-1])
+    # A sentence that ends early may have been split. Its rest counts as dropped once another has ended.
+    if sum(bound > new_at for bound in new_bounds) > 1:
+        return next((bound for bound in old_bounds if bound > old_at), len(old)), new_bounds[-1]
+    return old_at, new_at
 
-    Its last words may match by chance far ahead. So each kept word speaks for going on, and each word
-    that is dropped with nothing in its place speaks against.
+
+def _reached(old: list[str], new: list[str]) -> tuple[int, int]:
+    """The end of the last words that two texts with one start surely share.
+
+    Words may match by chance far ahead. So each kept word speaks for going on, and each word that is dropped
+    with nothing in its place speaks against, though within a sentence only the first few do.
     """
-    gains = (
-        new_to - new_from if change == "equal" else min(0, (new_to - new_from) - (old_to - old_from))
-        for change, old_from, old_to, new_from, new_to in steps
-    )
-    totals = [0, *itertools.accumulate(gains)]
-    return totals.index(max(totals))
+    bounds, new_bounds = {*sentence_bounds(old), len(old)}, set(sentence_bounds(new))
+    total, best, places = 0, 0, (0, 0)
+    for change, old_from, old_to, new_from, new_to in _Matcher(old, new).get_opcodes():
+        written = new_to - new_from
+        if change == "equal":
+            total += written
+            if total > best and (written >= _FIRM or (old_to in bounds and new_to in new_bounds)):
+                best, places = total, (old_to, new_to)
+        else:
+            dropped = max(0, old_to - old_from - written)
+            total -= min(dropped, _FIRM) if bounds.isdisjoint(range(old_from + 1, old_to + 1)) else dropped
+    return places

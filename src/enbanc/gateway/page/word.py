@@ -37,8 +37,8 @@ def document(session: Session, author: str, record: Passages, changes: Redline |
     word = _blank(session, author)
     write(word.add_heading(level=1), [Piece("kept", _legible(session.matter) or "Draft clause")])
     changes = changes or Redline([Piece("kept", opening + text)])
-    parts = [*changes.parts, Piece("kept", changes.unreached)] if changes.unreached else changes.parts
-    for warning in _warnings(opening + text, changes.unreached, unknown):
+    parts = changes.whole_clause()
+    for warning in _warnings(opening + text, changes, unknown):
         write(paragraph := word.add_paragraph(), [Piece("kept", _legible(warning))])
         for run in paragraph.runs:
             run.font.highlight_color = WD_COLOR_INDEX.YELLOW
@@ -71,11 +71,14 @@ def _blank(session: Session, author: str) -> Document:
     return word
 
 
-def _warnings(clause: str, unreached: str, unknown: Sequence[str]) -> Iterator[str]:
+def _warnings(clause: str, changes: Redline, unknown: Sequence[str]) -> Iterator[str]:
     """What she must know before she uses the clause. The note is on a page that she may never turn to."""
-    if unreached.strip():
+    if changes.unreached.strip():
+        clause = clause.removesuffix(changes.unplaced)
         place = f"after “{_last_words(clause)}”" if clause.strip() else "before its first word"
         yield f"Incomplete: the revision breaks off {place}. The rest is the earlier clause, unrevised."
+    if unplaced := changes.unplaced.strip():
+        yield f"Its unfinished last words are left out: “{unplaced}”"
     if unknown:
         yield f"Replace before use: {', '.join(unknown)}. No name or detail is known for such a placeholder."
 

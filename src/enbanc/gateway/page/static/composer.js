@@ -6,7 +6,7 @@ import { beingRead, collect, readFile } from "./files.js";
 import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
 import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
-import { Prefill } from "./prefill.js";
+import { Prefill, wasApproved } from "./prefill.js";
 import { countWords, hasWords, isRevision, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
 import { REUSED, STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
@@ -87,6 +87,7 @@ export class Composer {
     };
     byId("discard").onclick = () => {
       drop(this.#slot);
+      this.#prefill.discard();
       this.open(this.#view, this.#earlier, this.#signal);
     };
   }
@@ -112,6 +113,8 @@ export class Composer {
     const outcome = awaited(this.#slot)?.outcome;
     const maybeSent = outcome || inDoubt(this.#slot) || recall(partlySent(this.#slot));
     byId("unsent").hidden = Boolean(maybeSent) || JSON.stringify(this.#values) === fresh;
+    byId("not-sent").hidden = wasApproved(this.#slot);
+    this.#prefill.open(this.#slot);
     byId("starters").ariaBusy = false;
     byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
     byId("modes").hidden = view !== "new" || !this.#chat;
@@ -238,7 +241,7 @@ export class Composer {
 
   #reviewPrefill() {
     const takesContract = ["new", "instruct"].includes(this.#mode);
-    this.#prefill.review(takesContract ? this.#fields.precedent.value : "", this.#masking.outgoing);
+    this.#prefill.review(takesContract ? this.#fields.precedent.value : "", this.#masking.outgoing, this.#masking.hidden);
   }
 
   /** The firms get all that the preview shows, with any words that she has typed so far, or nothing. */
@@ -254,7 +257,8 @@ export class Composer {
     this.#sayDoubt();
     this.#masking.enlarge(false);
     this.#focusEnd();
-    const refusal = this.#prefill.start({ ...text, mask: agreed.mask, preview: agreed.read?.preview }, contract);
+    const body = { ...text, mask: agreed.mask, preview: agreed.read?.preview };
+    const refusal = this.#prefill.start(body, contract, this.#masking.hidden);
     refusal.then((error) => error?.code === "preview_changed" && !signal.aborted && this.#masking.renew());
   }
 
@@ -361,7 +365,10 @@ export class Composer {
     const typed = onlyOnScreen ? this.#values : recall(slot);
     const typedSince = Object.entries(typed ?? {}).some(([name, value]) => value !== sent[name]);
     if (typedSince && !onlyOnScreen) keep(partlySent(slot), true);
-    if (!typedSince) [slot, partlySent(slot)].forEach(drop);
+    if (!typedSince) {
+      [slot, partlySent(slot)].forEach(drop);
+      this.#prefill.settle(slot);
+    }
     const remarks = [remark, hidNothing(sessions[0].masking)];
     if (typedSince && (resumed || onlyOnScreen)) {
       if (!signal.aborted) say(this.#problem, [STARTED_SINCE, ...remarks].filter(Boolean).join(" "), "plain");

@@ -1,6 +1,7 @@
 // One session: its text as it is committed, and what can be done with it.
 
 import { ALWAYS, outputPath, persist, sessionPath, sleep } from "./api.js";
+import { deletionQuestion } from "./deleting.js";
 import { byId, counted, dateTime, element, say, whileBusy } from "./dom.js";
 import { announceDeleted, formSlot } from "./kept.js";
 import { showText } from "./longtext.js";
@@ -8,6 +9,7 @@ import { outgoing, preview, showMasked } from "./masking.js";
 import { pointOut } from "./placeholders.js";
 import { countWords, isRevision, split } from "./prompt.js";
 import { report } from "./refusals.js";
+import { loadRedline, wholeClause } from "./revisions.js";
 import { sayState, stop, watch } from "./session.js";
 import { Sources } from "./sources.js";
 import { STARTING, UNANSWERED, abortStarts, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
@@ -47,7 +49,7 @@ export class Draft {
     this.#action("revise", (session) => this.#rework("revise", session));
     this.#action("reseed", (session) => this.#reseed(session, 1));
     this.#action("compare", (session) => this.#reseed(session, 3));
-    this.#action("copy", () => this.#copy());
+    this.#action("copy", (session) => this.#copy(session));
     this.#action("export", (session) => this.#export(session));
     this.#action("delete", (session) => this.#delete(session));
   }
@@ -131,8 +133,9 @@ export class Draft {
     if (ended?.slow_reason && !signal.aborted) say(byId("slow-reason"), ended.slow_reason, "plain");
   }
 
-  async #showRedline({ id }, signal) {
-    const { parts, unreached } = await persist(() => this.#api.read(sessionPath(id, "/redline"), { signal }), signal);
+  async #showRedline(session, signal) {
+    const { parts, unreached, unplaced } = (session.redline = await loadRedline(this.#api, session, signal));
+    byId("unplaced").textContent = unplaced.trim() && `Copy and Export leave out the unfinished “${unplaced.trim()}”.`;
     byId("redline").replaceChildren(...parts.map(({ kind, text }) => element(TAGS[kind], {}, text)));
     [byId("unreached").textContent, byId("unreached-box").hidden] = [unreached.trim(), !unreached.trim()];
     Object.assign(byId("redline-box"), { hidden: false, open: true });
@@ -204,9 +207,10 @@ export class Draft {
     this.#on.started(sessions, signal, remark);
   }
 
-  async #copy() {
+  async #copy(session) {
     if (!navigator.clipboard) throw new Error("This browser allows copying only over HTTPS. Select the text instead.");
-    await navigator.clipboard.writeText(byId("clause").textContent).catch(() => {
+    const redline = isRevision(session) && (session.redline ?? (await this.#api.read(sessionPath(session.id, "/redline"))));
+    await navigator.clipboard.writeText(redline ? wholeClause(redline) : byId("clause").textContent).catch(() => {
       throw new Error("This browser did not let the page copy. Select the text instead.");
     });
     say(this.#problem, "Copied to the clipboard.", "good");
@@ -221,9 +225,11 @@ export class Draft {
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
 
-  async #delete({ id }) {
-    if (!confirm("Delete this draft and its prompt for good?")) return;
-    const signal = (this.#deleting = this.#signal);
+  async #delete(session) {
+    const [{ id }, signal] = [session, this.#signal];
+    const question = await deletionQuestion(this.#api, session);
+    if (signal.aborted || !confirm(question)) return;
+    this.#deleting = signal;
     abortStarts();
     const ask = () => this.#api.read(sessionPath(id), { method: "DELETE", kind: "text" });
     await persist(ask, ALWAYS, this.#saying(DELETING)).catch((error) => {

@@ -1,7 +1,6 @@
 // The drafting page. The address names what is on screen, so a reload or a bookmark returns to it.
 
 import { Alternatives } from "./alternatives.js";
-import { persist, sessionPath } from "./api.js";
 import { Composer } from "./composer.js";
 import { byId, say } from "./dom.js";
 import { Draft } from "./draft.js";
@@ -9,6 +8,7 @@ import { History } from "./history.js";
 import { dropOrphans } from "./kept.js";
 import { isRevision } from "./prompt.js";
 import { explain } from "./refusals.js";
+import { loadRedline, wholeClause } from "./revisions.js";
 import { load } from "./session.js";
 import { signIn } from "./signin.js";
 
@@ -59,12 +59,6 @@ function fail(error) {
   problem.focus();
 }
 
-/** A revision that broke off is revised with the rest of its clause, as its Word file has it. */
-async function addUnreached(session, signal) {
-  const { parts, unreached } = await persist(() => api.read(sessionPath(session.id, "/redline"), { signal }), signal);
-  session.wholeClause = parts.map(({ kind, text }) => (kind === "deleted" ? "" : text)).join("") + unreached;
-}
-
 async function route() {
   closeViews();
   const { signal } = (visit = new AbortController());
@@ -73,7 +67,9 @@ async function route() {
   history.select(ids);
   try {
     const sessions = await Promise.all(ids.map((id) => load(api, id, signal, problem)));
-    if (view === "revise" && isRevision(sessions[0])) await addUnreached(sessions[0], signal);
+    if (view === "revise" && isRevision(sessions[0])) {
+      sessions[0].wholeClause = wholeClause(await loadRedline(api, sessions[0], signal));
+    }
     signal.throwIfAborted();
     if (view === "draft") await draft.open(sessions[0], signal, note);
     else if (view === "compare") await alternatives.open(sessions, signal, note);

@@ -7,22 +7,40 @@ const PREFIX = "enbanc.#";
 export const formSlot = (view, id = "") => `${view}/${id}`;
 
 const otherTabs = new BroadcastChannel("enbanc.deleted");
-export const slots = () =>
-  Object.keys(sessionStorage).flatMap((name) => (name.startsWith(PREFIX) ? [name.slice(PREFIX.length)] : []));
+/** Characters. When the browser's quota is full, the texts that are shorter are still kept. */
+const LONG = 100_000;
+/** The values that the quota had no room for, as JSON. They last until a reload, before which she is asked. */
+const overflow = new Map();
 let sealed = false;
 
-export const recall = (slot) => JSON.parse(sessionStorage.getItem(PREFIX + slot));
+export function slots() {
+  const stored = Object.keys(sessionStorage).flatMap((name) => (name.startsWith(PREFIX) ? [name.slice(PREFIX.length)] : []));
+  return [...new Set([...stored, ...overflow.keys()])];
+}
 
-export const drop = (slot) => sessionStorage.removeItem(PREFIX + slot);
+export const recall = (slot) => JSON.parse(overflow.get(slot) ?? sessionStorage.getItem(PREFIX + slot));
+
+export function drop(slot) {
+  overflow.delete(slot);
+  sessionStorage.removeItem(PREFIX + slot);
+}
 
 export const holdsWork = () => slots().some((slot) => slot !== "user");
 
-/** A value too large for the browser's quota is also too large to send. */
 export function keep(slot, value) {
+  if (sealed) return;
+  drop(slot);
+  if (store(slot, JSON.stringify(value))) return;
+  overflow.set(slot, JSON.stringify(value));
+  store(slot, JSON.stringify(value, (name, part) => (name !== "terms" && part?.length > LONG ? "" : part)));
+}
+
+function store(slot, json) {
   try {
-    if (!sealed) sessionStorage.setItem(PREFIX + slot, JSON.stringify(value));
+    sessionStorage.setItem(PREFIX + slot, json);
+    return true;
   } catch {
-    drop(slot);
+    return false;
   }
 }
 
@@ -54,4 +72,5 @@ export function dropOrphans(api, onScreen = []) {
   }
 }
 
+addEventListener("beforeunload", (event) => overflow.size && event.preventDefault());
 otherTabs.onmessage = ({ data }) => data.user === recall("user") && dropDraft(data.id);

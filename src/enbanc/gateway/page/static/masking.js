@@ -72,6 +72,11 @@ export class Masking {
     return { hide: [], release: [], seen: {}, ...JSON.parse(this.#fields.terms.value) };
   }
 
+  /** The terms that she has hidden in this form. */
+  get hidden() {
+    return this.#choices.hide;
+  }
+
   get #body() {
     return { ...this.#request(), mask: this.#fields.masked.checked && this.#choices };
   }

@@ -2,6 +2,7 @@
 
 import { ALWAYS, outputPath, persist, sessionPath } from "./api.js";
 import { byId, say } from "./dom.js";
+import { drop, keep, recall } from "./kept.js";
 import { explain } from "./refusals.js";
 import { READING, sayState, watch } from "./session.js";
 
@@ -9,83 +10,155 @@ import { READING, sayState, watch } from "./session.js";
 const WORTHWHILE = 4000;
 const ENDINGS = {
   read: ["The firms have read the contract.", "good"],
-  unread: ["The firms stopped reading. They will read the contract when you start.", "wait"],
+  unread: ["The firms stopped reading, and may have the contract already. They will read it when you start.", "wait"],
 };
+const SENT = "The contract was sent for the firms to read.";
 const UNANSWERED = "There is no answer, so the firms may have got the contract as it is shown here.";
 const CHANGED = "What the firms would get has changed since you let them read it. They may have the earlier text.";
 
+const slotOf = (form) => `approved-${form}`;
+
+/**
+ * The tab keeps each form's approvals, as it keeps the form: the `ids` of their sessions, the `note` that stays true
+ * whatever comes next, and the `run` that is in force, with its `contract`, what was `hidden` then, and its `id`.
+ */
 export class Prefill {
   #api;
   #note = byId("prefill-note");
   #offered = false;
-  /** The `contract` that she approved, its `session` to come, and the means to stop `watching` it. */
-  #run = null;
-  /** The sessions to come of all this visit's runs. */
-  #sessions = [];
+  /** The slot of the form on screen. */
+  #form = null;
+  /** Whether this visit has yet to learn what the firms would get. */
+  #opening = false;
+  #watching = new AbortController();
+  /** The requests that have no answer yet, each with its `form`, and how it is to `end` if she has withdrawn it. */
+  #unanswered = new Set();
 
   constructor(api) {
     this.#api = api;
   }
 
-  /** Take in the form's `contract`, and the whole text that the firms would get, if that is known. */
-  review(contract, outgoing) {
-    this.#offered = contract.length >= WORTHWHILE && Boolean(outgoing);
-    if (!contract) {
-      for (const session of this.#sessions) this.#end(session, sessionPath, "DELETE");
-      this.leave();
-    } else if (this.#run && !outgoing?.startsWith(this.#run.contract)) {
-      // Not deleted, or the firms would also forget what comes before the change.
-      this.#end(this.#run.session, (id) => outputPath(id, "/cancel"), "POST");
-      this.#forget(CHANGED, "wait");
-    }
-    this.#showOffer();
-  }
-
-  /** Send `body`, whose text the firms get with `contract` at its start. Resolves to the refusal, if there is one. */
-  async start(body, contract) {
-    if (this.#run) return;
-    const session = this.#api.read("v1/prefills?prompt=0", { method: "POST", body });
-    const { watching } = (this.#run = { contract, session, watching: new AbortController() });
-    this.#sessions.push(session);
-    this.#showOffer();
-    say(this.#note, "Sending the contract…", "busy");
-    try {
-      const state = await session;
-      watching.signal.throwIfAborted();
-      await watch(this.#api, state, watching.signal, () => watching.signal.aborted || this.#show(state));
-    } catch (error) {
-      const message = error.status === 404 ? ENDINGS.unread : [error.unsure ? UNANSWERED : explain(error, true)];
-      if (!watching.signal.aborted) this.#forget(...message);
-      return error;
-    }
+  /** Show what she approved in this form before. */
+  open(form) {
+    [this.#form, this.#opening] = [form, true];
+    this.#resume();
   }
 
   /** She leaves the form. The firms read on, for the draft that she has started or may start. */
   leave() {
-    this.#sessions = [];
-    this.#forget();
+    this.open(null);
   }
 
-  #show(session) {
-    if (["stop", "length"].includes(session.finish_reason)) return say(this.#note, ...ENDINGS.read);
-    if (session.finish_reason) return this.#forget(...ENDINGS.unread);
+  /** A draft has all the text of this form, so nothing is left to withdraw. */
+  settle(form) {
+    drop(slotOf(form));
+  }
+
+  /** Erase all that she approved in the form on screen. */
+  discard() {
+    for (const id of this.#kept.ids) this.#delete(id);
+    for (const request of this.#awaited) request.end = this.#delete;
+    drop(slotOf(this.#form));
+    this.#resume();
+  }
+
+  /** Take in the form's `contract`, the whole text that the firms would get, if that is known, and her `hidden` terms. */
+  review(contract, outgoing, hidden) {
+    this.#offered = contract.length >= WORTHWHILE && Boolean(outgoing);
+    this.#opening &&= !outgoing;
+    if (!contract) return this.discard();
+    const { run } = this.#kept;
+    const stands = run?.contract && (this.#opening || outgoing?.startsWith(run.contract));
+    // A Hide does not wait for its preview, and may be of a term in her own words, which were sent too.
+    if (run && !(stands && hidden.every((term) => run.hidden.includes(term)))) {
+      // Not deleted, or the firms would also forget what comes before the change.
+      if (run.id) this.#cancel(run.id);
+      for (const request of this.#awaited) request.end ??= this.#cancel;
+      this.#update(this.#form, { run: null, note: [CHANGED, "wait"] });
+    } else this.#showOffer(run);
+  }
+
+  /** Send `body`, whose text the firms get with `contract` at its start. Resolves to the refusal, if there is one. */
+  async start(body, contract, hidden) {
+    if (this.#kept.run) return;
+    const [form, run] = [this.#form, { contract, hidden }];
+    const request = { form, end: null };
+    this.#unanswered.add(request);
+    keep(slotOf(form), { ...this.#kept, run, note: [UNANSWERED] });
+    this.#resume();
+    try {
+      const asking = this.#api.read("v1/prefills?prompt=0", { method: "POST", body });
+      const { id } = await asking.finally(() => this.#unanswered.delete(request));
+      const ids = [...(recall(slotOf(form))?.ids ?? []), id];
+      request.end?.(id);
+      this.#update(form, request.end ? { ids } : { ids, run: { ...run, id }, note: [SENT, "busy"] });
+    } catch (error) {
+      if (!request.end) this.#update(form, { run: null, note: [error.unsure ? UNANSWERED : explain(error, true)] });
+      return error;
+    }
+  }
+
+  get #kept() {
+    return recall(slotOf(this.#form)) ?? { ids: [], note: [], run: null };
+  }
+
+  get #awaited() {
+    return [...this.#unanswered].filter(({ form }) => form === this.#form);
+  }
+
+  #update(form, changes) {
+    const kept = recall(slotOf(form));
+    if (kept) keep(slotOf(form), { ...kept, ...changes });
+    if (form === this.#form) this.#resume();
+  }
+
+  /** Show what is kept, and follow its run if that has not been read. */
+  #resume() {
+    this.#watching.abort();
+    const { run, note } = this.#kept;
+    const sending = this.#awaited.some(({ end }) => !end);
+    if (run && !run.id && !sending) return this.#update(this.#form, { run: null }); // A reload lost the answer.
+    say(this.#note, ...(sending ? ["Sending the contract…", "busy"] : note));
+    this.#showOffer(run);
+    if (run?.id && !run.read) this.#follow(run, (this.#watching = new AbortController()).signal);
+  }
+
+  async #follow(run, signal) {
+    try {
+      const session = await persist(() => this.#api.read(outputPath(run.id), { signal }), signal);
+      signal.throwIfAborted();
+      await watch(this.#api, session, signal, () => signal.aborted || this.#show(session, run));
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error.status === 404) this.#update(this.#form, { run: null, note: ENDINGS.unread });
+      else say(this.#note, `${SENT} ${explain(error, true)}`);
+    }
+  }
+
+  #show(session, run) {
+    const read = ["stop", "length"].includes(session.finish_reason);
+    if (read) return this.#update(this.#form, { run: { ...run, read }, note: ENDINGS.read });
+    if (session.finish_reason) return this.#update(this.#form, { run: null, note: ENDINGS.unread });
     sayState(this.#note, session, "contract");
     if (this.#note.hidden) say(this.#note, READING, "busy");
   }
 
-  #showOffer() {
-    byId("prefill").hidden = !this.#offered || Boolean(this.#run);
+  #showOffer(run) {
+    byId("prefill").hidden = !this.#offered || Boolean(run);
   }
 
-  #forget(message, tone) {
-    this.#run?.watching.abort();
-    this.#run = null;
-    this.#showOffer();
-    say(this.#note, message, tone);
-  }
+  #cancel = (id) => this.#end(outputPath(id, "/cancel"), "POST");
+
+  #delete = (id) => this.#end(sessionPath(id), "DELETE");
 
   /** If this fails, the gateway erases the session in its own time. */
-  #end(session, path, method) {
-    session.then(({ id }) => persist(() => this.#api.read(path(id), { method }), ALWAYS)).catch(() => {});
+  #end(path, method) {
+    persist(() => this.#api.read(path, { method, keepalive: true }), ALWAYS).catch(() => {});
   }
+}
+
+/** Whether the firms have, or may get, some version of this form's text. */
+export function wasApproved(form) {
+  const kept = recall(slotOf(form));
+  return Boolean(kept && (kept.ids.length || [UNANSWERED, CHANGED].includes(kept.note[0])));
 }

@@ -1,0 +1,17 @@
+# LEAK-33: a reload forgot what she had approved
+
+**Found by** a model that tried the page in Chromium.
+
+**How it showed.** After a reload, or a visit to a draft, a contract that the firms had read was "text that you typed earlier and did not send". Discard and Hide no longer withdrew one that waited.
+
+**Cause.** The tab stored the form, but `prefill.js` kept its approvals in memory, for one visit.
+
+**Fix.** Approvals are stored beside their form, and go when it starts as a draft or is discarded. The page follows the session again on each visit.
+Any new Hide now cancels the read at once. It used to wait for the preview, and missed a term that was only in her own words, though those are sent too.
+
+**Tests.** `tests/gateway/page/test_approvals.py`, in Chromium. There was no script to rerun.
+
+**Cost.** The tab stores the masked contract too. A Hide that changes nothing in the contract also needs a new approval.
+
+**Open.** A reload between the press and its answer loses the session's id. The page then says that the firms may have the contract, but cannot cancel the read.
+Asking again with an idempotency key would find the id, but would also send a contract that had not arrived. `test_an_approval_whose_answer_a_reload_lost_can_be_discarded` shows this.

@@ -1,0 +1,117 @@
+"""Wherever a revision stops, its clause has each sentence once, and lacks only what the models dropped."""
+
+import io
+import re
+from pathlib import Path
+
+import docx
+import msgspec
+import pytest
+from playwright.async_api import Page, expect
+
+from enbanc.domain.layouts import lay_out
+from tests.gateway.page.browser import NEEDS_BROWSER, button, sign_in
+from tests.gateway.page.test_instructions import serve_chat
+from tests.gateway.page.test_revisions import cut_off, write
+from tests.gateway.rig import Rig
+
+SENTENCES = [
+    "The Supplier shall deliver the Goods to the premises of the Buyer within thirty days of each order.",
+    "The Supplier shall pack the Goods, at its own cost and in line with good practice in the trade,"
+    " so that they arrive undamaged.",
+    "Risk in the Goods passes to the Buyer on delivery, and title passes once the price is paid in full.",
+    "The Buyer shall inspect the Goods within five days of delivery and report any defect in writing.",
+    "If the Buyer rejects any of the Goods, the Supplier shall collect and replace them without delay.",
+    "Neither party may assign this agreement without the prior written consent of the other party.",
+    "The Supplier shall keep insurance with a reputable insurer for as long as this agreement lasts.",
+    "This clause survives termination.",
+]
+A, B, C, D, E, F, G, H = SENTENCES
+CLAUSE = " ".join(SENTENCES)
+REVISIONS = {
+    "a passage dropped": [A, F, G, H],
+    "the start dropped": [E, F, G, H],
+    "a drop up to a sentence that starts alike": [A, G, H],
+    "a drop and then a change": [A, E.replace("any of", "some of"), G.replace("reputable", "solvent"), H],
+    "a phrase dropped": [A, "The Supplier shall pack the Goods so that they arrive undamaged.", C, H],
+    "a later phrase used": [
+        *(A, "No carrier is to be changed without the prior written consent of the other party."),
+        *SENTENCES[1:],
+    ],
+    "a sentence split": [A, B, C.replace(", and title", ". Title"), *SENTENCES[3:]],
+    "a sentence cut short": [A, B, C.partition(",")[0] + ".", G, H],
+    "two sentences joined": [A, B, C, f"{D[:-1]}, and i{E[1:]}", F, G, H],
+}
+
+
+def phrases(text: str, length: int) -> list[tuple[str, ...]]:
+    words = re.findall(r"\w+|[^\w\s]", text.lower())
+    return [tuple(words[at : at + length]) for at in range(len(words) - length + 1)]
+
+
+@pytest.mark.parametrize("gap", [" ", "\n\n"])
+@pytest.mark.parametrize("revision", REVISIONS)
+def test_no_stop_doubles_drops_or_glues_text(revision: str, gap: str) -> None:
+    old, new = gap.join(SENTENCES), gap.join(REVISIONS[revision])
+    for end in range(len(new) + 1):
+        parts = cut_off(old, new[:end]).whole_clause()
+        assert "".join(part.text for part in parts if part.kind != "inserted") == old
+        accepted = "".join(part.text for part in parts if part.kind != "deleted")
+        before, after, got = (
+            [each for each in phrases(text, 3) if "." not in each[:2]] for text in (old, new, accepted)
+        )
+        for phrase in {*before, *got}:
+            least, most = sorted([before.count(phrase), after.count(phrase)])
+            assert least <= got.count(phrase) <= most, (phrase, new[:end], accepted)
+
+
+async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
+    body = {"messages": msgspec.to_builtins(lay_out("revise", old, "Shorten it")), **more}
+    session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]
+    await write(rig, session, new)
+    await rig.user.call("POST", f"/v1/sessions/{session}/cancel")
+    return session
+
+
+async def tracked(rig: Rig, session: str) -> bytes:
+    async with rig.user.request("GET", f"/v1/sessions/{session}/export.docx?tracked=1") as response:
+        return await response.read()
+
+
+def accepted_paragraphs(file: bytes) -> list[str]:
+    """Those between the title and the note."""
+    texts = ["".join(each._p.xpath(".//w:t/text()")) for each in docx.Document(io.BytesIO(file)).paragraphs]
+    return texts[1 : texts.index("Provenance note")]
+
+
+async def test_an_export_keeps_every_blank_line(rig: Rig, tmp_path: Path) -> None:
+    await serve_chat(rig, tmp_path)
+    old = f"{A}\n\n{B}\n\n\n{C}\n\n\n\n{D}"
+    word = docx.Document(io.BytesIO(await tracked(rig, await stopped(rig, old, f"{A}\n"))))
+    assert [paragraph.text for paragraph in word.paragraphs[2:7]] == [A, B, f"\n{C}", "", D]
+
+
+@NEEDS_BROWSER[0]
+@NEEDS_BROWSER[1]
+@pytest.mark.parametrize(
+    ("written", "clause"),
+    [(f"{A} {F} The", f"{A} {F} {G} {H}"), (f"{A} Neither party", CLAUSE)],
+    ids=["after a sentence", "after two words"],
+)
+async def test_copy_export_and_a_further_revision_have_the_same_clause(
+    page: Page, rig: Rig, tmp_path: Path, written: str, clause: str
+) -> None:
+    await serve_chat(rig, tmp_path)
+    await sign_in(page, f"{rig.url}/#/draft/{await stopped(rig, CLAUSE, written)}", rig.user.key)
+    await expect(notice := page.locator("#unreached-box .notice")).to_be_visible()
+    async with page.expect_download() as download:
+        await button(page, "Export to Word").click()
+    *warnings, exported = accepted_paragraphs((await (await download.value).path()).read_bytes())
+    assert exported == clause
+    for said in warnings[-1], await notice.inner_text():
+        assert ("“Neither party”" in said) == (clause == CLAUSE)
+    await button(page, "Copy").click()
+    await expect(page.locator("#draft-problem")).to_contain_text("Copied")
+    assert await page.evaluate("navigator.clipboard.readText()") == clause
+    await button(page, "Revise this clause").click()
+    await expect(page.locator("[name=precedent]")).to_have_value(clause)
