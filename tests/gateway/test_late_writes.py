@@ -55,10 +55,10 @@ async def test_choices_that_lose_the_store_half_way_are_all_erased(
     create, made, stalled = rig.store.sessions.create, [], asyncio.Event()
 
     async def stall(new: Any, **options: Any) -> Any:
-        made.append(options["session_id"])
-        if len(made) == 3:
-            await stalled.wait()
-        return await create(new, **options)
+        answer = await create(new, **options)
+        made.extend([options["session_id"], *(each.id for each in options["siblings"])])
+        await stalled.wait()
+        return answer
 
     def cut_off(isolation: Isolation) -> None:
         while len(made) == 3 and isolation._requests and not stalled.is_set():
@@ -78,14 +78,13 @@ async def test_choices_that_a_new_roster_overtakes_all_get_it(
 ) -> None:
     create = rig.store.sessions.create
 
-    async def then_replace(new: Any, **options: Any) -> Any:
+    async def replace_first(new: Any, **options: Any) -> Any:
         monkeypatch.undo()
-        made = await create(new, **options)
         await replace_roster(rig)
         rig.puppet.report([])
-        return made
+        return await create(new, **options)
 
-    monkeypatch.setattr(rig.store.sessions, "create", then_replace)
+    monkeypatch.setattr(rig.store.sessions, "create", replace_first)
     async with rig.user.request("POST", "/v1/completions", json=CHOICES | {"stream": True}) as answer:
         assert (await Stream(answer).next()).data["system_fingerprint"] == rig.puppet.roster.id
         assert [each["roster"] for each in await history(rig)] == [rig.puppet.roster.id] * 3

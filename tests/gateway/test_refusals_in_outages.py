@@ -14,13 +14,12 @@ from enbanc.files import locked
 from enbanc.gateway.cluster import outage
 from enbanc.gateway.cluster.isolation import Isolation
 from enbanc.gateway.http.replies import StoreAway
+from enbanc.gateway.starting import takeover
 from enbanc.gateway.starting.intake import Intake
 from enbanc.store import Unavailable, open_store
+from enbanc.store.tables.waiting_requests import WaitingRequests
 from tests.gateway.rig import Client, Rig, until
-
-
-def open_bug(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+from tests.gateway.test_admission import shows
 
 
 async def stranded(rig: Rig, monkeypatch: pytest.MonkeyPatch, **settings: Any) -> AsyncMock:
@@ -70,7 +69,6 @@ async def test_a_draining_gateway_waits_for_the_store_to_take_its_tidying(
     assert (await rig.user.get("/v1/sessions"))["data"] == []
 
 
-@open_bug("only its gateway knew that its client had gone")
 async def test_an_abandoned_session_is_cancelled_though_its_gateway_stops(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -78,15 +76,16 @@ async def test_an_abandoned_session_is_cancelled_though_its_gateway_stops(
     monkeypatch.setattr(Isolation, "beat", lambda _: None)
     body = {"model": "enbanc", "prompt": "The", "stream": True}
     with monkeypatch.context() as away:
-        away.setattr(rig.store.sessions, "cancel", cancel := AsyncMock(side_effect=Unavailable("cut")))
+        away.setattr(WaitingRequests, "end", cancel := AsyncMock(side_effect=Unavailable("cut")))
         async with contextlib.AsyncExitStack() as short_lived:
             leaving = Client(rig.http, await replace(rig, stack=short_lived).gateway(drain_s=0), rig.user.key)
             async with leaving.request("POST", "/v1/completions", json=body) as answer:
                 answer.raise_for_status()
             await until(lambda: cancel.called)
+    monkeypatch.setattr(takeover, "GONE_BEATS", takeover.SILENT_BEATS)
     await rig.gateway()
     [session] = (await rig.user.get("/v1/sessions"))["data"]
-    assert session["finish_reason"] == "cancelled"
+    await shows(rig.user, session["id"], finish_reason="cancelled")
 
 
 @pytest.mark.parametrize("fate", ["cancelled", "erased"])
@@ -94,21 +93,20 @@ async def test_a_stopping_gateway_leaves_all_its_tidying_with_a_busy_sqlite(
     rig: Rig, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, fate: str
 ) -> None:
     """Three choices are given up while another node has the turn to write, until their gateway is gone."""
-    own, made = await open_store(tmp_path / "store.db"), []
+    own = await open_store(tmp_path / "store.db")
     create, turn = own.sessions.create, contextlib.ExitStack()
 
     async def then_stall(*arguments: Any, **options: Any) -> Any:
-        made.append(await create(*arguments, **options))
-        if len(made) == 3:
-            await asyncio.to_thread(turn.enter_context, locked(tmp_path / "store.db-lock", fcntl.LOCK_EX))
-            if fate == "erased":
-                raise Unavailable("cut")
-        return made[-1]
+        made = await create(*arguments, **options)
+        await asyncio.to_thread(turn.enter_context, locked(tmp_path / "store.db-lock", fcntl.LOCK_EX))
+        if fate == "erased":
+            raise Unavailable("cut")
+        return made
 
     monkeypatch.setattr(own.sessions, "create", then_stall)
     monkeypatch.setattr(Isolation, "beat", lambda _: None)
-    write = AsyncMock(wraps=own.database.write)
-    monkeypatch.setattr(own.database, "write", write)
+    write = AsyncMock(wraps=own.database.transact)
+    monkeypatch.setattr(own.database, "transact", write)
     body = {"model": "enbanc", "prompt": "The", "n": 3, "stream": True}
     with turn:
         async with contextlib.AsyncExitStack() as short_lived:
@@ -117,7 +115,7 @@ async def test_a_stopping_gateway_leaves_all_its_tidying_with_a_busy_sqlite(
             async with leaving.request("POST", "/v1/completions", json=body) as answer:
                 assert answer.status == (504 if fate == "erased" else 200)
             if fate == "cancelled":
-                await until(lambda: sum("'cancelled'" in call.args[0] for call in write.call_args_list) == 3)
+                await until(lambda: any("'cancelled'" in call.args[0].sql for call in write.call_args_list))
         closing = asyncio.create_task(own.close())
         await until(lambda: own.database._writer._transport is None)
     await closing

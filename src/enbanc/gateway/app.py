@@ -9,7 +9,7 @@ from enbanc.gateway import page
 from enbanc.gateway.batches import routes as batches
 from enbanc.gateway.cluster.isolation import Interrupted
 from enbanc.gateway.cluster.outage import outwait
-from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway
+from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway, has_written
 from enbanc.gateway.http import cors
 from enbanc.gateway.http.replies import (
     ApiError,
@@ -32,11 +32,13 @@ from enbanc.store import Damaged, NoSuchSession, Unavailable
 
 _LONGEST_URL = 16384
 """Room for the longest search and matter, at 12 bytes for an escaped character."""
+_CUT_SHORT = web.RequestKey("cut short", bool)
+"""Set if the store failed an attempt that may have changed something."""
 
 
 def build(gateway: Gateway) -> web.Application:
     app = web.Application(
-        middlewares=[bounds.share, _count, _explain, _outwait_store, _turn_away],
+        middlewares=[bounds.share, _count, _own_up, _explain, _outwait_store, _turn_away],
         handler_args={"max_line_size": _LONGEST_URL},
     )
     app[GATEWAY] = gateway
@@ -58,6 +60,18 @@ async def _count(request: web.Request, handler: Handler) -> web.StreamResponse:
     if request.method != "GET" and request.path.startswith("/v1/admin/") and response.status < 300:
         structlog.get_logger().info("admin action", route=_route(request), **request.match_info)
     return response
+
+
+@web.middleware
+async def _own_up(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """429 and 503 say that nothing happened. This alone decides whether a request may be told so."""
+    response = await handler(request)
+    if response.status not in (429, 503) or not (_CUT_SHORT in request or has_written(request)):
+        return response
+    unknown = outcome_unknown().response()
+    if response.keep_alive is False:
+        unknown.force_close()
+    return unknown
 
 
 @web.middleware
@@ -102,7 +116,8 @@ async def _turn_away(request: web.Request, handler: Handler) -> web.StreamRespon
             async with isolation.interrupting() as request[GO_ON_IF_ISOLATED]:
                 return await handler(request)
         except Interrupted:
-            response = (outcome_unknown() if _may_have_acted(request) else isolation.refusal()).response()
+            _note_cut_short(request)
+            response = isolation.refusal().response()
     response.force_close()
     return response
 
@@ -110,26 +125,20 @@ async def _turn_away(request: web.Request, handler: Handler) -> web.StreamRespon
 @web.middleware
 async def _outwait_store(request: web.Request, handler: Handler) -> web.StreamResponse:
     """A handler is run again if the store fails it, so it must be safe to repeat."""
-    unsettled = False
 
     async def attempt() -> web.StreamResponse:
-        nonlocal unsettled
         try:
             return await handler(request)
         except (Unavailable, StoreAway):
-            unsettled = _may_have_acted(request)
+            _note_cut_short(request)
             raise
 
-    try:
-        response = await outwait(attempt, request.app[GATEWAY].config.store_wait_s)
-    except ApiError as error:
-        response = error.response()
-    # "Come back later" would say that nothing happened, which an attempt that the store failed cannot know.
-    return outcome_unknown().response() if unsettled and response.status in (429, 503) else response
+    return await outwait(attempt, request.app[GATEWAY].config.store_wait_s)
 
 
-def _may_have_acted(request: web.Request) -> bool:
-    return request.method not in ("GET", "HEAD") and CALLER in request
+def _note_cut_short(request: web.Request) -> None:
+    if request.method not in ("GET", "HEAD") and CALLER in request:
+        request[_CUT_SHORT] = True
 
 
 async def _protect(request: web.Request, response: web.StreamResponse) -> None:

@@ -72,7 +72,14 @@ class Gateway:
         self.store_watch = StoreWatch(config.store)
         self.metrics = Metrics(self.hub, self.coordinators, self.admission, self.shares, self.store_watch)
         self.intake = Intake(
-            config, store, self.catalog, self.coordinators, self.admission, self.sessions, self.metrics
+            config,
+            store,
+            self.catalog,
+            self.coordinators,
+            self.admission,
+            self.sessions,
+            self.takeover,
+            self.metrics,
         )
 
 
@@ -127,6 +134,11 @@ async def asking(request: web.Request) -> AsyncIterator[Asker]:
         request[_ASKER] = Asker(request[CALLER], key_id(bearer(request)), arrived_at=visit().arrived_at)
     async with request.app[GATEWAY].key_watch.while_valid(key_id(bearer(request))):
         yield request[_ASKER]
+
+
+def has_written(request: web.Request) -> bool:
+    """Whether its sessions have been saved, or may yet be."""
+    return _ASKER in request and request[_ASKER].has_written
 
 
 def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:

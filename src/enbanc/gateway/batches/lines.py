@@ -1,6 +1,8 @@
 """One line of an input file: what it asks for, and how its sessions start."""
 
 import contextlib
+import datetime
+import hashlib
 from collections.abc import AsyncIterator, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -9,7 +11,7 @@ import msgspec
 import structlog
 
 from enbanc.chores import describe
-from enbanc.domain.request import RequestError, SessionRequest, convert, parse_object
+from enbanc.domain.request import MAX_SEED, RequestError, SessionRequest, convert, dated, parse_object
 from enbanc.gateway.batches.uploads import BLANK
 from enbanc.gateway.context import MAX_BODY, Gateway, require_few_brackets
 from enbanc.gateway.http.replies import ApiError
@@ -17,7 +19,7 @@ from enbanc.gateway.openai import conversations, requests
 from enbanc.gateway.openai.shapes import ChatRequest, Delivery, ResponseRequest
 from enbanc.gateway.starting.intake import Ask, Asker
 from enbanc.store import Store, StoreError
-from enbanc.store.tables.batches import LineResult
+from enbanc.store.tables.batches import BatchRecord, LineResult
 from enbanc.store.tables.files import LARGEST_PIECE
 from enbanc.store.tables.scopes import matter_key
 
@@ -62,11 +64,12 @@ class Line:
                 raise RequestError("a batch cannot stream; leave stream out", "stream")
             self.result = msgspec.structs.replace(self.result, choices=choices, n=n)
 
-    async def start(self, gateway: Gateway, asker: Asker, endpoint: str) -> None:
+    async def start(self, gateway: Gateway, asker: Asker, batch: BatchRecord) -> None:
         """Saves its sessions, or else its Hides. It raises only what is no fault of the line's."""
         if not self.result.failure:
-            with self._refusing(), requests.explained(self.body, *_NAMES[endpoint]):
-                await gateway.intake.start_all(asker, await self._ask(gateway, asker))
+            with self._refusing(), requests.explained(self.body, *_NAMES[batch.order.endpoint]):
+                ask = await self._ask(gateway, asker)
+                await gateway.intake.start_all(asker, lambda chat: _repeatable(ask(chat), asker, batch))
         if self.result.failure and self.may_hide:
             await self._keep_hides(gateway, asker)
 
@@ -138,6 +141,19 @@ class Line:
         except Exception as error:  # or one line would hold up its batch until it expires
             structlog.get_logger().error("a line of a batch failed", error=describe(error))
             self.refuse(ApiError(500, "internal_error", "the gateway failed; its log says why"))
+
+
+def _repeatable(asked: list[SessionRequest], asker: Asker, batch: BatchRecord) -> list[SessionRequest]:
+    """Its seeds and date follow from its batch, as its ids do, since a restore may run a line again."""
+    line, date = asker.line, datetime.datetime.fromtimestamp(batch.created_at, datetime.UTC).date()
+    assert line
+
+    def settled(choice: int, request: SessionRequest) -> SessionRequest:
+        drawn = int.from_bytes(hashlib.sha256(f"{asker.key_id} {line.session(choice)}".encode()).digest())
+        seed = drawn % (MAX_SEED + 1) if request.seed is None else request.seed
+        return msgspec.structs.replace(dated(request, date), seed=seed)
+
+    return [settled(*each) for each in enumerate(asked[line.saved :])]
 
 
 def deleted() -> ApiError:

@@ -65,6 +65,9 @@ class Runner:
         try:
             if record := await gateway.store.batches.beat(batch, beats):
                 await Run(gateway, record, self._turns).run()
+                await asyncio.sleep(
+                    1.5 * _SILENCE_S
+                )  # Other gateways get the first try at lines that it left.
         except Exception as failure:
             error = failure.exceptions[0] if isinstance(failure, ExceptionGroup) else failure
             if isinstance(error, Damaged):

@@ -89,7 +89,7 @@ class BatchError(msgspec.Struct):
 
 
 class BatchErrors(msgspec.Struct):
-    """Why a batch was cancelled, unless its user asked."""
+    """What holds up some of a batch's lines, or why it was cancelled, unless its user asked."""
 
     data: list[BatchError]
     object: str = "list"
@@ -156,6 +156,10 @@ def batch_view(batch: BatchRecord) -> BatchView:
         usage=BatchUsage(read, written, read + written, {"cached_tokens": cached}, {"reasoning_tokens": 0}),
         metadata=order.metadata,
     )
+    if progress.obstacles and not batch.stop_reason:
+        view.errors = BatchErrors(
+            [BatchError(code, why, line=line) for code, why, line in progress.obstacles]
+        )
     if batch.stop_reason and batch.stop_reason != "expired":
         view.status, view.cancelling_at = "cancelling", int(batch.stopped_at or 0)
         if batch.stop_reason != "cancelled":

@@ -77,7 +77,7 @@ class StoreAway(ApiError):
 
 def outcome_unknown() -> ApiError:
     message = (
-        "the store stopped answering, so this request may or may not take effect; "
+        "the store or the gateway failed this request halfway, so it may or may not take effect; "
         "send it again, with the same Idempotency-Key if it had one"
     )
     return ApiError(504, "outcome_unknown", message, retry_after=1)

@@ -1,7 +1,7 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -48,8 +48,6 @@ class Context:
     """The scopes of its sources, nearest first."""
     read: Remembered = field(default_factory=lambda: Remembered(0, 0, {}))
     """All those, as they last were."""
-    saved: bool = False
-    """Whether one of its sessions has been written. The others make no newer Hides."""
     progress: Progress = field(default_factory=Progress)
     detected: dict[str, str] = field(default_factory=dict)
     """The kind of each term in any of its prompts."""
@@ -86,7 +84,7 @@ class Context:
             return forms.added_to((), {**self.names_in(scopes), **hidden}.items())
 
         choices = self.released()
-        choices.hide(map(str.strip, self.asked.hide), anew=not self.saved)
+        choices.hide(map(str.strip, self.asked.hide))
         for line, scopes, hidden in [*self.sources.lines(), ("", [self.own], {})]:
             choices.heed(line, scopes, partial(masked, scopes, hidden), self.sources.chosen)
         return choices
@@ -226,6 +224,14 @@ class Masker:
         absent = tuple(each for each in sources.found.items() if each[0] not in shown)
         new = replace(new, prompt=sent.prompt, settings=sent.settings, masking=masking, absent_names=absent)
         return Masked(new, change)
+
+    async def together(self, context: Context, changes: Sequence[Change]) -> Change:
+        """What all of a request's prompts change. They differ only in the names that they bring."""
+        found = {term: kind for each in reversed(changes) for term, kind in each.detected.items()}
+        if len(found) > len(changes[0].detected):
+            held, forms = context.scope(context.own).detected, ShortForms(await self.detector.ordinary())
+            await asyncio.to_thread(_require_room, held, found, forms)
+        return changes[0]._replace(detected=found)
 
 
 def unmasked(new: NewSession, context: Context) -> Masked:

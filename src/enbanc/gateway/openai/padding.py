@@ -15,6 +15,8 @@ from enbanc.gateway.openai.running import Indexed
 
 SILENCE_S = 45.0
 """Proxies give up after 60 s."""
+_FAILED = b"error: "
+"""Stock clients take any JSON under status 200 for a success, and would resend on a broken connection."""
 _HEADERS = {"Content-Type": "application/json", "X-Accel-Buffering": "no"}
 
 
@@ -44,15 +46,15 @@ async def send(
     try:
         try:
             async with while_authorised(request), contextlib.aclosing(padding()) as paced:
-                body = await whole(paced)
+                body, lead = await whole(paced), b""
         except ApiError as error:
             if not (padded.prepared and error.status == 410):
                 raise
-            body = error.body
+            body, lead = error.body, _FAILED
         if not padded.prepared:
             return reply(body)
         async with asyncio.timeout(config.slow_reader_s):
-            await padded.write_eof(msgspec.json.encode(body))
+            await padded.write_eof(lead + msgspec.json.encode(body))
     except Exception as error:
         if not padded.prepared:
             raise

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from enbanc.domain.events import Done
 from enbanc.domain.session import Detail, Session
-from enbanc.gateway.context import CALLER, GATEWAY, MAX_BODY, Gateway, asking, bearer, drop_body, upload
+from enbanc.gateway.cluster.outage import outwait
+from enbanc.gateway.context import GATEWAY, MAX_BODY, Gateway, asking, bearer, drop_body, upload
+from enbanc.gateway.http.replies import StoreAway, outcome_unknown
 from enbanc.gateway.masking.revealing import for_streaming
 from enbanc.gateway.reading.events import Event
 from enbanc.gateway.reading.sessions import Events
@@ -35,10 +37,18 @@ class Running(NamedTuple):
 async def start(request: web.Request, ask: Ask) -> list[Session]:
     """Start all the sessions or none, unless they wait already. Enter `running` with them at once."""
     gateway = request.app[GATEWAY]
-    resent = request.headers.get("X-Stainless-Retry-Count", "0") != "0"  # OpenAI's own clients send it.
-    async with asking(request) as asker:
-        taken = await gateway.takeover.take(await _digest(request), resent=resent)
-        return taken or await gateway.intake.start_all(asker, ask)
+    sessions: list[Session] = []
+    try:
+        async with asking(request) as asker:
+            asker.tied_by = await _digest(request)
+            taken = await gateway.takeover.take(asker.tied_by)
+            sessions = taken or await gateway.intake.start_all(asker, ask)
+            asker.has_written = True
+    except BaseException:
+        if sessions:
+            gateway.intake.abandon(partial(gateway.takeover.end, [each.id for each in sessions]))
+        raise
+    return sessions
 
 
 @asynccontextmanager
@@ -46,20 +56,37 @@ async def running(request: web.Request, sessions: list[Session]) -> AsyncIterato
     """Those still open when the block ends are cancelled, unless they are left for another gateway."""
     gateway, ids = request.app[GATEWAY], [each.id for each in sessions]
     try:
-        if not gateway.takeover.holds(ids) and any(each.bulk or each.state == "queued" for each in sessions):
-            await gateway.takeover.hold(await _digest(request), ids)
         async with AsyncExitStack() as stack:
             streams = [
                 await stack.enter_async_context(gateway.sessions.follow_new(each)) for each in sessions
             ]
-            yield await stack.enter_async_context(following(gateway, sessions, streams))
+            run = await stack.enter_async_context(following(gateway, sessions, streams))
+            yield Running(sessions, await stack.enter_async_context(aclosing(_own(gateway, ids, run.events))))
     finally:
-        unfinished = [each.id for each in sessions if each.open]
-        if not gateway.takeover.holds(ids):
-            for name in unfinished:
-                gateway.intake.abandon(partial(gateway.sessions.cancel, request[CALLER], name))
-        elif not (unfinished and gateway.hub.closing):
+        left = gateway.hub.closing and gateway.takeover.can_be_taken(ids) and any(x.open for x in sessions)
+        if not left:
             gateway.intake.abandon(partial(gateway.takeover.end, ids))
+
+
+async def _own(
+    gateway: Gateway, ids: list[str], events: AsyncIterator[Indexed]
+) -> AsyncGenerator[Indexed, None]:
+    """Holds back the last event if another gateway has given the sessions away, or has cancelled them."""
+    takeover, unfinished = gateway.takeover, len(ids)
+    async for index, event in events:
+        if isinstance(event, Done):
+            unfinished -= 1
+            in_doubt = ended_early(event) or (not unfinished and takeover.can_be_taken(ids))
+            if in_doubt and not await _is_kept(gateway, ids, event):
+                raise outcome_unknown()
+        yield index, event
+
+
+async def _is_kept(gateway: Gateway, ids: list[str], last: Done) -> bool:
+    try:
+        return await outwait(partial(gateway.takeover.keep, ids), gateway.config.store_wait_s)
+    except (StoreAway, StoreError):
+        return ended_early(last)  # No text is given twice, and nothing that was cancelled is sent again.
 
 
 def drop_prompts(request: web.Request, run: Running) -> None:

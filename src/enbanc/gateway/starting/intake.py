@@ -1,6 +1,7 @@
 """From a request to durable sessions that a coordinator is working on.
 
-Each write carries its own conditions, so it is safe however late or often it lands: see `Sessions.create`.
+A request is one write, which has all its sessions and carries its own conditions. So it is safe however late
+or often it lands: see `Sessions.create`.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.masks import Terms
@@ -35,13 +36,15 @@ from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
 from enbanc.gateway.starting import idempotency
 from enbanc.gateway.starting.proposals import Draft, Drafts
+from enbanc.gateway.starting.takeover import Takeover
 from enbanc.store import RosterRetired, Store, StoreError, User
+from enbanc.store.database import Statement
 from enbanc.store.errors import KeyRevoked
 from enbanc.store.tables.batches import BatchLine
 from enbanc.store.tables.queue import Open
 from enbanc.store.tables.recipes import is_long
 from enbanc.store.tables.scopes import Change
-from enbanc.store.tables.sessions import Conditions, Outdated, holder, new_id, scopes_of
+from enbanc.store.tables.sessions import Conditions, Outdated, Sibling, holder, new_id, scopes_of
 from enbanc.store.tables.timings import Preparation
 
 _LAST_WRITES_S = 2.0
@@ -66,7 +69,11 @@ class Asker:
     deletions: int | None = None
     """How many sessions with that key had been deleted when it came."""
     line: BatchLine | None = None
-    """The line of a batch that it stands for. That names its sessions, and is tried until all are saved."""
+    """The line of a batch that it stands for. That names its sessions."""
+    tied_by: str | None = None
+    """If its sessions are wanted only while its connection lasts, the digest by which a resend finds them."""
+    has_written: bool = False
+    """Whether it has sent a write that the store did not turn down."""
     arrived_at: float = field(default_factory=time.monotonic)
     masking_s: float = 0.0
 
@@ -81,9 +88,10 @@ class _NowMasked(Exception):
 
 @dataclass
 class _Write:
-    id: str
-    new: NewSession
+    first: Sibling
+    siblings: list[Sibling]
     conditions: Conditions
+    beside: list[Statement]
 
 
 class Intake:
@@ -95,6 +103,7 @@ class Intake:
         coordinators: Coordinators,
         admission: Admission,
         sessions: SessionService,
+        takeover: Takeover,
         metrics: Metrics,
     ) -> None:
         self.limits = Limits(
@@ -106,6 +115,7 @@ class Intake:
         self._coordinators = coordinators
         self._admission = admission
         self._sessions = sessions
+        self._takeover = takeover
         self._metrics = metrics
         self._drafts = Drafts(store, catalog, self.limits)
         self.withdrawals = Withdrawals(store, self._drafts.masker.detector, sessions.closed)
@@ -123,7 +133,7 @@ class Intake:
         return session, created
 
     async def start_all(self, asker: Asker, ask: Ask) -> list[Session]:
-        """Starts them all on one roster, or leaves none behind."""
+        """Starts them all on one roster, or leaves none behind. End tied ones with `Takeover`."""
         return [session for session, _ in await self._start(asker, ask)]
 
     async def keep_hides(self, asker: Asker, request: SessionRequest) -> None:
@@ -203,8 +213,7 @@ class Intake:
         async with self._door:
             await asyncio.sleep(0)
         digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
-        writes: dict[str, _Write] = {}
-        started = []
+        sent: list[_Write] = []
         try:
             context, drawn_at = await self._drafts.context(user, asked[0]), time.monotonic()
             drafts: list[Draft] = []
@@ -215,64 +224,81 @@ class Intake:
                 await draft.finish()
             asker.masking_s += (time.monotonic() - drawn_at) * bool(context and context.masked)
             visit().step_aside()
-            for draft in drafts:
-                started.append(await self._save(asker, draft, context, digest, writes))
-                if context:
-                    context.saved = True
-                self._metrics.start_seconds.observe(time.monotonic() - began)
-                began = time.monotonic()
+            started = await self._save(asker, drafts, context, digest, sent)
+            for _ in started:
+                self._metrics.start_seconds.observe((time.monotonic() - began) / len(started))
             await self._withdraw_for(started[0][0], asked[0])
         except BaseException as error:
-            if writes and not (
-                asker.idempotency_key or asker.line
-            ):  # Nobody will ever ask for these sessions.
-                # All at once, since a gateway that stops can leave behind only what it has sent.
-                undoing = [self._errand(self._undo(write)) for write in reversed(writes.values())]
+            if sent and not (asker.idempotency_key or asker.line):  # Nobody will ever ask for these sessions.
+                undoing = self._errand(self._undo(sent[-1], asker))
                 if isinstance(error, Exception) and not isinstance(error, StoreAway):
-                    await asyncio.wait(undoing, timeout=self._config.store_wait_s)
+                    await asyncio.wait([undoing], timeout=self._config.store_wait_s)
             raise
         return started
 
     async def _save(
-        self, asker: Asker, draft: Draft, context: Context | None, digest: bytes, writes: dict[str, _Write]
-    ) -> _Started:
-        """Notes in `writes` what it sends to the store."""
-        new, change = await draft.finish()
-        if (
-            self._coordinators.feeds.absent(new.roster) != []
-            and (await self._catalog.current()).id != new.roster
-        ):
+        self, asker: Asker, drafts: list[Draft], context: Context | None, digest: bytes, sent: list[_Write]
+    ) -> list[_Started]:
+        """Notes in `sent` what it last sent to the store."""
+        news, change = await self._finish(drafts, context)
+        roster, line, prefix = news[0].roster, asker.line, drafts[0].request.id_prefix
+        if self._coordinators.feeds.absent(roster) != [] and (await self._catalog.current()).id != roster:
             raise RosterRetired("it was replaced while the request waited")
+        ids = [prefix + (line.session(choice) if line else new_id()) for choice in range(len(news))]
+        async with contextlib.AsyncExitStack() as stack:
+            seats = [
+                await stack.enter_async_context(self._admitted(asker, *each))
+                for each in zip(ids, news, strict=True)
+            ]
+            await stack.enter_async_context(self._turn(news, change))
+            while True:
+                news, change = await self._finish(drafts, context)
+                first, *siblings = (
+                    Sibling(seat.id, replace(new, request_digest=digest), seat.owner, seat.ticket)
+                    for seat, new in zip(seats, news, strict=True)
+                )
+                guard, beside = (line.guard, [line.starting]) if line else (None, [])
+                if asker.tied_by:
+                    waits = news[0].bulk or any(seat.owner is None for seat in seats)
+                    beside += self._takeover.tying(ids, asker.tied_by if waits else None)
+                conditions = Conditions(
+                    True, asker.key_id, asker.deletions, change, guard, asker.user.masked_firms
+                )
+                sent[:] = [_Write(first, siblings, conditions, beside)]
+                try:
+                    return await self._send(sent[0], asker)
+                except KeyRevoked:
+                    raise invalid_key() from None
+                except Outdated:
+                    if context:
+                        await self._drafts.masker.refresh(context)
+                    if not first.new.masking:
+                        await self._require_still_unmasked(asker, context)
+
+    async def _finish(
+        self, drafts: list[Draft], context: Context | None
+    ) -> tuple[list[NewSession], Change | None]:
+        finished = [await draft.finish() for draft in drafts]
+        changes = [change for _, change in finished if change]
+        change = await self._drafts.masker.together(context, changes) if context else None
+        return [new for new, _ in finished], change
+
+    @contextlib.asynccontextmanager
+    async def _admitted(self, asker: Asker, session_id: str, new: NewSession) -> AsyncIterator[Open]:
         ticket, owner = self._coordinators.affinities.ticket(new), None
         if not new.bulk or self._coordinators.feeds.absent(new.roster) == []:  # Bulk work outwaits a firm.
             owner = await self._coordinators.choose(
                 new.roster, self._config.admission_wait_s, affinity_of(ticket)
             )
         self._coordinators.require_disclosure((await self._catalog.get(new.roster)).roster, new.settings)
-        session_id = draft.request.id_prefix + (asker.line.session(len(writes)) if asker.line else new_id())
-        guard = asker.line.guard if asker.line else None
         arrival = Open(session_id, new.roster, new.user, asker.user.firm, *ticket, owner=owner)
-        async with self._admission.admit(arrival) as admitted, self._turn(new, change):
+        async with self._admission.admit(arrival) as admitted:
             self._coordinators.affinities.note_saved(new)
             if not session_id.startswith(PREFILL):
                 self._coordinators.latencies.follow(session_id, asker.arrived_at, admitted.ticket)
-            while True:
-                new, change = await draft.finish()
-                conditions = Conditions(
-                    True, asker.key_id, asker.deletions, change, guard, asker.user.masked_firms
-                )
-                writes[session_id] = write = _Write(
-                    session_id, replace(new, request_digest=digest), conditions
-                )
-                try:
-                    return await asyncio.shield(self._errand(self._create(write, asker, admitted)))
-                except KeyRevoked:
-                    raise invalid_key() from None
-                except Outdated:
-                    if context:
-                        await self._drafts.masker.refresh(context)
-                    if not new.masking:
-                        await self._require_still_unmasked(asker, context)
+            if is_long(new):  # Its ticket was dear, and its request may have many.
+                await asyncio.sleep(0)
+            yield admitted
 
     async def _require_still_unmasked(self, asker: Asker, context: Context | None) -> None:
         if (user := (await self._store.accounts.holders([asker.key_id])).get(asker.key_id)) is None:
@@ -287,35 +313,54 @@ class Intake:
             await outwait(withdraw, self._config.store_wait_s)
 
     @contextlib.asynccontextmanager
-    async def _turn(self, new: NewSession, change: Change | None) -> AsyncIterator[None]:
+    async def _turn(self, news: list[NewSession], change: Change | None) -> AsyncIterator[None]:
         """The store writes a user's scopes and chunks one at a time. Waiting here spares its connections."""
         async with contextlib.AsyncExitStack() as stack:
-            if scopes_of(new, change) or is_long(new):
+            if scopes_of(new := news[0], change) or any(map(is_long, news)):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_TURN_S):
                         await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))
             yield
 
-    async def _create(self, write: _Write, asker: Asker, admitted: Open) -> _Started:
-        session, created = await outwait(
+    async def _send(self, write: _Write, asker: Asker) -> list[_Started]:
+        before, asker.has_written = asker.has_written, True
+        try:
+            return await asyncio.shield(self._errand(self._create(write, asker)))
+        except (Outdated, RosterRetired):
+            asker.has_written = before
+            raise
+
+    async def _create(self, write: _Write, asker: Asker) -> list[_Started]:
+        first, created = await outwait(
             lambda: self._store.sessions.create(
-                write.new,
+                write.first.new,
                 idempotency_key=asker.idempotency_key,
-                owner=admitted.owner,
-                session_id=write.id,
+                owner=write.first.owner,
+                session_id=write.first.id,
                 conditions=write.conditions,
-                ticket=admitted.ticket,
+                ticket=write.first.ticket,
                 preparation=asker.preparation(),
+                siblings=write.siblings,
+                beside=write.beside,
             ),
             self._config.store_wait_s,
         )
-        self._coordinators.feeds.nudge(session, new=created)
-        return session, created
+        sessions = [first] + [
+            Session(**asdict(each.new), id=each.id, created_at=first.created_at, owner=each.owner)
+            for each in write.siblings
+        ]
+        for session in sessions:
+            self._coordinators.feeds.nudge(session, new=created)
+        return [(session, created) for session in sessions]
 
-    async def _undo(self, write: _Write) -> None:
-        barring = partial(self._store.sessions.bar, write.id, write.new, write.conditions.change)
-        await outwait(barring, math.inf)
-        self._sessions.closed(write.id, deleted=True)
+    async def _undo(self, write: _Write, asker: Asker) -> None:
+        first, ids = write.first, [each.id for each in (write.first, *write.siblings)]
+        bar = partial(self._store.sessions.bar, first.id, first.new, write.conditions.change, write.siblings)
+        await outwait(bar, math.inf)
+        for name in ids:
+            self._sessions.closed(name, deleted=True)
+        if asker.tied_by:
+            await outwait(partial(self._takeover.end, ids), math.inf)
 
     def _errand(self, work: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         """Work that must outlive its request."""

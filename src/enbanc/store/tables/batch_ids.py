@@ -48,10 +48,6 @@ def result(batch: str, place: int) -> str:
     return f"{batch}{place:05}"
 
 
-def results(batch: str) -> Range:
-    return batch, result(batch, LAST_PLACE)
-
-
 def result_file(batch: str, *, failed: bool) -> str:
     return f"file-{batch.removeprefix('batch_')}-{'errors' if failed else 'output'}"
 
@@ -64,6 +60,10 @@ def source_of(file: str) -> tuple[str, bool] | None:
 
 def session(batch: str, place: int, choice: int) -> str:
     return f"{batch.removeprefix('batch_')}{place:05}{choice:03}"
+
+
+def place_of(session: str) -> int:
+    return int(session[-8:-3])
 
 
 async def read_range(database: Reader, table: str, columns: str, ids: Range, limit: int) -> list[Row]:

@@ -1,4 +1,4 @@
-"""Batches, and the result of each of their lines. A result names sessions, and holds none of their text."""
+"""Batches, and a row for each line that has started or failed. It names sessions, and has no text."""
 
 import time
 from collections.abc import AsyncIterator, Sequence
@@ -50,6 +50,16 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """Read, cached and written."""
     unsaved_hides: str | None = None
     """If it failed with Hides that could not be kept, the key of their matter, or "" if that is unknown."""
+    open: bool = False
+    """Whether it only says that the line has started."""
+
+
+class Obstacle(NamedTuple):
+    """Why some of a batch's lines cannot go on just now."""
+
+    code: str
+    message: str
+    line: int | None = None
 
 
 class BatchProgress(msgspec.Struct):
@@ -61,6 +71,7 @@ class BatchProgress(msgspec.Struct):
     errors_size: int = 0
     tokens: tuple[int, ...] = (0, 0, 0)
     finished_at: float | None = None
+    obstacles: list[Obstacle] = []
 
     def add(self, result: LineResult) -> None:
         if result.failure:
@@ -91,18 +102,27 @@ class BatchLine(NamedTuple):
     """Where a session comes from."""
 
     batch: str
-    place: int
+    result: LineResult
+    saved: int = 0
+    """How many of its choices exist already. Version 0.4.0 saved them one by one."""
 
     def session(self, choice: int) -> str:
-        return batch_ids.session(self.batch, self.place, choice)
+        return batch_ids.session(self.batch, self.result.place, self.saved + choice)
 
     @property
     def guard(self) -> Statement:
         """Finds a row while the line may start. Whoever stops the batch waits for the guarded write."""
         sql = f"""SELECT 1 FROM batches WHERE {_OPEN} AND stop_reason IS NULL
-                  AND EXISTS (SELECT 1 FROM file_pieces WHERE {same("id", "$2")}) {{for_share}}"""
-        first = batch_ids.piece(batch_ids.input_file(self.batch), self.place, 0)
-        return Statement(sql, (self.batch, first), guard=True)
+                  AND EXISTS (SELECT 1 FROM file_pieces WHERE {same("id", "$2")})
+                  AND NOT EXISTS (SELECT 1 FROM batch_results WHERE id = $3) {{for_share}}"""
+        place = self.result.place
+        first = batch_ids.piece(batch_ids.input_file(self.batch), place, 0)
+        return Statement(sql, (self.batch, first, batch_ids.result(self.batch, place)), guard=True)
+
+    @property
+    def starting(self) -> Statement:
+        """For the write that saves its sessions."""
+        return _adding(self.batch, [msgspec.structs.replace(self.result, open=True)])._replace(guard=True)
 
 
 class Batches:
@@ -181,32 +201,46 @@ class Batches:
         await self._database.transact(*statements)
 
     async def record(self, batch: str, results: Sequence[LineResult]) -> None:
-        """A line's first result stands."""
-        rows = [(batch_ids.result(batch, each.place), _encode(each)) for each in results]
-        await self._database.write(
-            """INSERT INTO batch_results (id, content) SELECT * FROM {batch} WHERE TRUE
-               ON CONFLICT DO NOTHING RETURNING 1""",
-            batch=Batch("id TEXT, content {blob}", rows),
-        )
+        """For lines that have no row. One that has started meanwhile stays so."""
+        await self._database.transact(_adding(batch, results))
 
-    async def results(self, batch: str) -> AsyncIterator[list[LineResult]]:
-        """In the order of their lines."""
-        after, end = batch_ids.results(batch)
+    async def conclude(self, batch: str, results: Sequence[tuple[LineResult, LineResult]]) -> None:
+        """Replaces each open result by the final one. A line's first final result stands."""
+        rows = [(batch_ids.result(batch, was.place), _encode(was), _encode(final)) for was, final in results]
+        sql = """UPDATE batch_results SET content = batch.outcome FROM {batch}
+                 WHERE batch_results.id {is_batch_id} AND batch_results.id || '' = batch.id
+                 AND batch_results.content = batch.was"""
+        concluding = Statement(sql, batch=Batch("id TEXT, was {blob}, outcome {blob}", rows))
+        await self._database.transact(concluding, lock=batch)
+
+    async def results(
+        self, batch: str, first: int = 1, last: int = batch_ids.LAST_PLACE
+    ) -> AsyncIterator[list[LineResult]]:
+        """Of the lines between these places, in order."""
+        after, end = batch_ids.result(batch, first - 1), batch_ids.result(batch, last)
         while rows := await batch_ids.read_range(
             self._database, "batch_results", "content", (after, end), _RESULTS_AT_ONCE
         ):
             after = rows[-1][0]
             yield [_result(content) for _, content in rows]
 
-    async def open_sessions(self, batch: str, prefix: str) -> dict[str, str | None]:
-        """Each with its owner. It is a cheap hint, which proves nothing of the others."""
+    async def open_sessions(self, batch: str, prefix: str) -> Sequence[Row]:
+        """Each one's id, owner and roster. It is a cheap hint, which proves nothing of the others."""
         ends = (prefix + batch_ids.session(batch, place, 0) for place in (0, batch_ids.LAST_PLACE))
-        rows = await self._database.read(f"SELECT id, owner FROM live WHERE {batch_ids.IN_RANGE}", *ends)
-        return {row[0]: row[1] for row in rows}
+        sql = f"SELECT id, owner, roster FROM live WHERE {batch_ids.IN_RANGE}"
+        return await self._database.read(sql, *ends)
 
 
 _encode = msgspec.msgpack.Encoder().encode
 _result = msgspec.msgpack.Decoder(LineResult).decode
+
+
+def _adding(batch: str, results: Sequence[LineResult]) -> Statement:
+    sql = """INSERT INTO batch_results (id, content) SELECT * FROM {batch} WHERE TRUE
+             ON CONFLICT DO NOTHING RETURNING 1"""
+    rows = [(batch_ids.result(batch, each.place), _encode(each)) for each in results]
+    rows.sort()  # or two gateways might wait for each other
+    return Statement(sql, batch=Batch("id TEXT, content {blob}", rows))
 
 
 def _batch(row: Row) -> BatchRecord:

@@ -12,9 +12,11 @@ import re
 import secrets
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from itertools import chain, groupby
 from typing import NamedTuple, TypeVar
+
+import msgspec
 
 from enbanc.domain.search import distinct_words
 from enbanc.domain.session import Detail, NewSession
@@ -45,14 +47,12 @@ class Ref(NamedTuple):
     chunks: int
 
 
-class Plan(NamedTuple):
-    """How to store a session's record."""
+class Record(NamedTuple):
+    """What a session's row holds."""
 
     request: bytes
     packs: int | None
     """How many it uses. None if `request` is the whole record, and no recipe."""
-    statements: list[Statement]
-    """They undo the transaction if a chunk that they count on has been erased."""
 
 
 def of(ref: str) -> str:
@@ -63,14 +63,29 @@ def of(ref: str) -> str:
 LACKS_SOME = f"batch.chunks > (SELECT count(*) FROM chunks WHERE {of('batch')})"
 
 
-async def plan(database: Reader, session: str, new: NewSession) -> Plan:
+async def plan(database: Reader, sessions: Mapping[str, NewSession]) -> tuple[list[Record], list[Statement]]:
+    """How to store a user's sessions. The statements undo the write if a chunk that they count on is gone."""
+    records, refs, rows = [], list[Ref](), list[Row]()
+    for session, new in sessions.items():
+        if recipes.is_long(new):
+            recipe, added = await _recipe(database, new, rows)
+            records.append(Record(recipe.encode(), len(recipe.packs)))
+            refs += refs_of(session, recipe)
+            rows += added
+        else:
+            records.append(Record(msgspec.msgpack.encode(new), None))
+    return records, holding(refs, rows) if refs else []
+
+
+async def _recipe(database: Reader, new: NewSession, planned: Sequence[Row]) -> tuple[Recipe, list[Row]]:
+    """With the rows of those of its chunks that are neither stored nor `planned`."""
     cuts, digests, salt = [], [], new.user.encode() + b"\0"
     for part in recipes.parts(new):
         cuts.append(cut := recipes.cut(part))
         digests.append([hashlib.sha256(salt + chunk).digest()[:16] for chunk in cut.chunks])
         if len(cut.chunks) >= _IN_A_TURN:
             await asyncio.sleep(0)
-    known = await _stored(database, new.user, set(chain(*digests)))
+    known = await _stored(database, new.user, set(chain(*digests)), planned)
     pack, rows = secrets.token_urlsafe(12), list[Row]()
     unknown = [
         (number, digest, chunk)
@@ -83,8 +98,7 @@ async def plan(database: Reader, session: str, new: NewSession) -> Plan:
             known[digest] = Address(pack, len(rows))
             words = _words(chunk) if number == recipes.TEXT else ""
             rows.append((*known[digest], new.user, digest, words, zlib.compress(chunk, wbits=_RAW)))
-    recipe = Recipe.of(new, cuts, [[known[digest] for digest in some] for some in digests])
-    return Plan(recipe.encode(), len(recipe.packs), holding(refs_of(session, recipe), rows))
+    return Recipe.of(new, cuts, [[known[digest] for digest in some] for some in digests]), rows
 
 
 def holding(refs: Sequence[Ref], rows: Sequence[Row]) -> list[Statement]:
@@ -156,7 +170,9 @@ async def lacked_by(target: Reader, source: Reader, recipe: Recipe) -> list[Row]
     return await read(source, wanted - present)
 
 
-async def _stored(database: Reader, user: str, digests: set[bytes]) -> dict[bytes, Address]:
+async def _stored(
+    database: Reader, user: str, digests: set[bytes], planned: Sequence[Row]
+) -> dict[bytes, Address]:
     """Where she has these chunks already, in as few packs as may be. A read must be able to find each."""
     packs = defaultdict[str, dict[bytes, Address]](dict)
     for digest, pack, place in await database.read(
@@ -168,6 +184,9 @@ async def _stored(database: Reader, user: str, digests: set[bytes]) -> dict[byte
         batch=Batch("id {blob}", [(digest,) for digest in digests]),
     ):
         packs[pack][digest] = Address(pack, place)
+    for pack, place, _, digest, *_ in planned:
+        if digest in digests:
+            packs[pack][digest] = Address(pack, place)
     ranked, known = sorted(packs, key=lambda pack: (len(packs[pack]), pack)), dict[bytes, Address]()
     for pack in ranked:
         known |= packs[pack]

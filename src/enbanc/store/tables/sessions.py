@@ -65,6 +65,15 @@ class Conditions(NamedTuple):
     """If it is unmasked, its user has no masking rule, nor has any firm but these."""
 
 
+class Sibling(NamedTuple):
+    """A session of a request. All of these have one user, roster and matter."""
+
+    id: str
+    new: NewSession
+    owner: str | None
+    ticket: Ticket
+
+
 class Progress(NamedTuple):
     tokens: int
     finish_reason: FinishReason | None
@@ -96,12 +105,14 @@ class Sessions:
         conditions: Conditions = _ALWAYS,
         ticket: Ticket = _PLAIN,
         preparation: Preparation | None = None,
+        siblings: Sequence[Sibling] = (),
+        beside: Sequence[Statement] = (),
     ) -> tuple[Session, bool]:
         """The session, and whether this call made it rather than an earlier one with the same key.
 
         A coordinator named as `owner` can append at epoch 0, with no further write. With none, it waits in
         the queue. Raises `NoSuchSession` if its tombstone came first, and `RosterRetired`, `KeyRevoked` or
-        `Outdated` for the conditions.
+        `Outdated` for the conditions. Its `siblings` and the statements `beside` it land with it, or never.
         """
         session_id, now = session_id or new_id(), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
@@ -109,10 +120,8 @@ class Sessions:
         scopes = scopes_of(new, conditions.change)
         checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
         roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
-        if recipes.is_long(new):
-            record = await chunks.plan(self._database, session_id, new)
-        else:
-            record = chunks.Plan(msgspec.msgpack.encode(new), None, [])
+        everyone = {session_id: new} | {each.id: each.new for each in siblings}
+        (record, *records), chunking = await chunks.plan(self._database, everyone)
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
@@ -138,13 +147,14 @@ class Sessions:
             guard=True,
         )
         changes = terms.referring(session_id, new.user, scopes, conditions.change)
+        changes += _joining(session_id, siblings, records, scoped=bool(scopes))
         if session_id.startswith(PREFILL) and not session_id.startswith(HOLDER):
             changes += _holding(session_id, new, conditions.change)
         if conditions.masked_firms is not None and not new.masking:
             changes.append(no_new_rule(new.user, conditions.masked_firms))  # once it holds the key's row
         guards = [conditions.guard] if conditions.guard else []
-        lock = lock_for(session_id, new.user, scopes, once, record.packs)
-        if await self._database.transact(*guards, insert, *record.statements, *changes, lock=lock):
+        lock = lock_for(session_id, new.user, scopes, once, any(map(recipes.is_long, everyone.values())))
+        if await self._database.transact(*guards, insert, *chunking, *changes, *beside, lock=lock):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
         proofs = lost_row("sessions"), lost_row("sessions", "$2", by="once")
@@ -165,17 +175,18 @@ class Sessions:
             raise RosterRetired(f"roster {new.roster} is retired, replaced or unknown")
         raise Outdated("what the session was drawn up from has changed")
 
-    async def bar(self, session: str, new: NewSession, change: terms.Change | None) -> None:
+    async def bar(
+        self, session: str, new: NewSession, change: terms.Change | None, siblings: Sequence[Sibling] = ()
+    ) -> None:
         """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
-        now, lock = (
-            time.time(),
-            lock_for(session, new.user, scopes_of(new, change), None, recipes.is_long(new)),
-        )
+        long = any(map(recipes.is_long, (new, *(each.new for each in siblings))))
+        now, lock = time.time(), lock_for(session, new.user, scopes_of(new, change), None, long)
+        burying = _burying([session, *(each.id for each in siblings)])
         sql = f"""INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
                  WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = $1)
                  ON CONFLICT DO NOTHING {EVEN_IF_LATE}"""
-        await self._database.transact(Statement(sql, (session, now)), *_burying([session]), lock=lock)
+        await self._database.transact(Statement(sql, (session, now)), *burying, lock=lock)
 
     async def get(self, session: str, detail: Detail = Detail.WHOLE) -> Session | None:
         source = f"{_SESSIONS} WHERE {same('s.id', '$1')}"
@@ -449,6 +460,33 @@ def _has_text(column: str) -> str:
 def holder(user: str, roster: str, matter: str) -> NewSession:
     """What is saved under an id that starts with `HOLDER`."""
     return NewSession(user=user, roster=roster, prompt=[0], settings=Settings(seed=0), matter=matter)
+
+
+def _joining(
+    first: str, siblings: Sequence[Sibling], records: Sequence[chunks.Record], *, scoped: bool
+) -> list[Statement]:
+    """Saves a request's further sessions, in order. They take what they share from the first's rows."""
+    if not siblings:
+        return []
+    shared = "created_at, minute, roster, user_id, matter, matter_key, scopes, accepting_ms, masking_ms"
+    own = "id, owner, request, packs, tier, warm, unread, tag, prompt_tokens"
+    rows = Batch(
+        "id TEXT, owner TEXT, request {blob}, packs INTEGER, tier INTEGER, warm INTEGER, unread INTEGER, "
+        "tag BIGINT, prompt_tokens INTEGER, place INTEGER",
+        [
+            (each.id, each.owner, *records[place], *each.ticket, len(each.new.prompt), place)
+            for place, each in enumerate(siblings)
+        ],
+    )
+    insert = f"""INSERT INTO sessions ({own}, {shared}) SELECT {own}, {shared}
+                 FROM {{batch}} CROSS JOIN (SELECT {shared} FROM sessions WHERE {same("id", "$1")}) AS eldest
+                 WHERE NOT EXISTS (SELECT 1 FROM tombstones AS t WHERE t.id = batch.id) ORDER BY place"""
+    witness = f"""INSERT INTO session_scopes (session_id, scope, user_id, revision)
+                  SELECT s.id, w.scope, w.user_id, w.revision
+                  FROM {{batch}} CROSS JOIN sessions AS s CROSS JOIN session_scopes AS w
+                  WHERE {same("s.id", "batch.id")} AND {same("w.session_id", "$1")}"""
+    witnessing = Statement(witness, (first,), _ids([each.id for each in siblings]))
+    return [Statement(insert, (first,), rows), *[witnessing] * scoped]
 
 
 def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:

@@ -9,6 +9,8 @@ from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Statement, same
 
 _SELECT = "SELECT sessions, gateway, beats FROM waiting_requests JOIN gateways ON name = gateway"
 _SOME = 100
+_KEPT = ""
+"""In place of the digest of a request that no other can take over."""
 
 
 class Held(NamedTuple):
@@ -34,9 +36,16 @@ class WaitingRequests:
         sql = f"DELETE FROM gateways WHERE {same('name', '$1')} AND beats = $2"
         await self._database.write(sql, gateway, beats)
 
-    async def add(self, digest: str, sessions: list[str], gateway: str) -> None:
-        sql = "INSERT INTO waiting_requests VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING"
-        await self._database.write(sql, sessions[0], digest, ",".join(sessions), gateway)
+    @staticmethod
+    def adding(digest: str | None, sessions: list[str], gateway: str) -> list[Statement]:
+        """For the write that saves the sessions. Their gateway may not have beaten yet."""
+        known = """INSERT INTO gateways SELECT $1, 0 WHERE NOT EXISTS (SELECT 1 FROM gateways WHERE name = $1)
+                   ON CONFLICT DO NOTHING"""
+        add = "INSERT INTO waiting_requests VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING"
+        return [
+            Statement(known, (gateway,)),
+            Statement(add, (sessions[0], digest or _KEPT, ",".join(sessions), gateway)),
+        ]
 
     async def alike(self, digest: str, *, but: str) -> list[Held]:
         """Those that other gateways hold."""
@@ -46,11 +55,17 @@ class WaitingRequests:
         return await self._find("gateway = $1", gateway)
 
     async def take(self, held: Held, gateway: str) -> bool:
-        """False if another gateway was quicker."""
+        """False if another gateway was quicker, or its own has kept it."""
         sql = f"""UPDATE waiting_requests SET gateway = $3
-                  WHERE {same("id", "$1")} AND gateway IN ($2, $3) RETURNING 1"""
-        taking = Statement(sql, (held.sessions[0], held.gateway, gateway), guard=True)
+                  WHERE {same("id", "$1")} AND gateway IN ($2, $3) AND digest <> $4 RETURNING 1"""
+        taking = Statement(sql, (held.sessions[0], held.gateway, gateway, _KEPT), guard=True)
         return bool(await self._database.transact(taking, lock=held.sessions[0]))
+
+    async def keep(self, sessions: list[str], gateway: str) -> bool:
+        """Whether the gateway still holds the request. If so, no other can take it from now on."""
+        sql = f"UPDATE waiting_requests SET digest = $3 WHERE {same('id', '$1')} AND gateway = $2 RETURNING 1"
+        keeping = Statement(sql, (sessions[0], gateway, _KEPT), guard=True)
+        return bool(await self._database.transact(keeping, lock=sessions[0]))
 
     async def end(self, sessions: list[str], gateway: str) -> None:
         """Forgets the request and cancels its open sessions, unless another gateway has taken it."""
