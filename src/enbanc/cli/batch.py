@@ -46,6 +46,11 @@ class _Bookmark(msgspec.Struct):
     batch: str | None = None
 
 
+class _Batches(msgspec.Struct):
+    data: list[Batch]
+    has_more: bool
+
+
 @app.command()
 def batch(
     file: Annotated[Path, Argument(help="A .jsonl, .csv, .tsv, .txt, .md or .docx file, or a folder.")],
@@ -73,8 +78,11 @@ def batch(
     settings = {"max_tokens": max_tokens, "seed": seed, "temperature": temperature, "matter": matter}
     settings |= {"stop_at_clause_end": stop_at_clause_end or None, "mask": mask or None}
     given = {name: value for name, value in settings.items() if value is not None}
+    bookmark = output.with_name(f"{output.name}.batch")
     if file.suffix.lower() != ".jsonl":
-        job = _of_prompts(read_prompts(file, split, remote.note), given, instruct=instruct)
+        job = _of_prompts(
+            read_prompts(file, split, remote.note, but=(output, bookmark)), given, instruct=instruct
+        )
     elif given or instruct or split:
         raise typer.BadParameter("a .jsonl file is sent as it is; put the settings in each line's body")
     else:
@@ -83,14 +91,16 @@ def batch(
         typer.echo(job.content, nl=False)
         return
     client = remote.connect(url, key, ca_file, directory)
-    bookmark = output.with_name(f"{output.name}.batch")
     if not bookmark.exists() and (cancel or output.exists()):
         raise ClientError(
             f"no batch is under way for {output}" if cancel else f"{output} exists; name another"
         )
     try:
-        begun = _begin(client, job, file.name, bookmark)
-        ended = _follow(client, client.cancel_batch(begun.id) if cancel else begun)
+        mark = _read_bookmark(bookmark, job)
+        if instruct and not (cancel or mark.batch):
+            _require_chat_template(client)
+        begun = _cancel(client, mark, bookmark) if cancel else _begin(client, job, file.name, mark, bookmark)
+        ended = _follow(client, begun)
         records = _records(client, ended)
     except KeyboardInterrupt:
         remote.note(
@@ -144,7 +154,13 @@ def _of_lines(file: Path) -> _Job:
     raise ClientError(f"{file} must be UTF-8 with one JSON object a line (LF or CRLF), whose url is {urls}")
 
 
-def _begin(client: Client, job: _Job, name: str, path: Path) -> Batch:
+def _require_chat_template(client: Client) -> None:
+    """Without one, the route for chat would only continue each instruction's own sentence."""
+    if (roster := client.call("GET", "/v1/me", Json)["roster"]) and not roster["chat"]:
+        raise ClientError("--instruct needs models that follow instructions, and these have no chat template")
+
+
+def _read_bookmark(path: Path, job: _Job) -> _Bookmark:
     mark = _Bookmark(hashlib.sha256(job.content).hexdigest(), secrets.token_hex(16))
     if path.exists():
         try:
@@ -154,6 +170,34 @@ def _begin(client: Client, job: _Job, name: str, path: Path) -> Batch:
         if saved.file and saved.digest != mark.digest:
             raise ClientError(f"{path} is of other prompts or settings; give those, or name another output")
         mark = saved if saved.file else mark
+    return mark
+
+
+def _cancel(client: Client, mark: _Bookmark, path: Path) -> Batch:
+    """It starts nothing. If the start got no answer, deleting its file keeps it from landing late."""
+    if mark.file and not (mark.batch or _batch_of(client, mark.file)):
+        try:
+            client.call("DELETE", f"/v1/files/{mark.file}", Json)
+        except ApiError as error:
+            if error.code != "file_not_found":
+                raise
+    if name := mark.batch or (mark.file and _batch_of(client, mark.file)):
+        return client.cancel_batch(name)
+    path.unlink()
+    remote.note("the batch had not begun, and nothing was sent to the firms")
+    raise typer.Exit
+
+
+def _batch_of(client: Client, file: str) -> str | None:
+    after = ""
+    while True:
+        page = client.call("GET", f"/v1/batches?limit=100&after={after}", _Batches)
+        if (found := [each.id for each in page.data if each.input_file_id == file]) or not page.has_more:
+            return next(iter(found), None)
+        after = page.data[-1].id
+
+
+def _begin(client: Client, job: _Job, name: str, mark: _Bookmark, path: Path) -> Batch:
     write_private(path, msgspec.json.encode(mark))  # It shows that the results can be saved.
     if mark.batch:
         remote.note(f"resuming {mark.batch}")
@@ -169,11 +213,17 @@ def _begin(client: Client, job: _Job, name: str, path: Path) -> Batch:
 
 def _follow(client: Client, batch: Batch) -> Batch:
     """Until it has ended. A terminal gets a bar, and a log a line now and then."""
-    console, noted_at = Console(stderr=True), time.monotonic()
+    console, noted_at, told = Console(stderr=True), time.monotonic(), set[str]()
     columns = BarColumn(), "{task.description}", TimeRemainingColumn()
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as bar:
         task = bar.add_task("", total=batch.request_counts.total)
-        while batch.status in ("in_progress", "cancelling"):
+        while True:
+            for error in batch.errors.data if batch.errors else ():
+                if error.code not in told:
+                    told.add(error.code)
+                    remote.note(f"request {error.line}: {error.message}" if error.line else error.message)
+            if batch.status not in ("in_progress", "cancelling"):
+                return batch
             counts = batch.request_counts
             said = f"{counts.completed:,} of {counts.total:,} written, {counts.failed:,} failed"
             bar.update(task, completed=counts.completed + counts.failed, description=said)
@@ -182,14 +232,16 @@ def _follow(client: Client, batch: Batch) -> Batch:
                 remote.note(said)
             time.sleep(_POLL_S)
             batch = client.get_batch(batch.id)
-    return batch
 
 
 def _records(client: Client, batch: Batch) -> list[Json]:
     """Those of both result files, in the order of the requests."""
     files = filter(None, (batch.output_file_id, batch.error_file_id))
     decode = msgspec.json.Decoder(Json).decode_lines
-    return sorted((record for file in files for record in decode(client.download(file))), key=_place)
+    records = sorted((record for file in files for record in decode(client.download(file))), key=_place)
+    if len(records) != batch.request_counts.total:
+        raise Unreachable(f"only {len(records):,} of {batch.request_counts.total:,} results came")
+    return records
 
 
 def _place(record: Json) -> int:

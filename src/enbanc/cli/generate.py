@@ -17,6 +17,7 @@ import typer
 from typer import Argument, Option
 
 from enbanc.cli import remote
+from enbanc.cli.prompt_files import FORMATTED, as_seen
 from enbanc.client import (
     ApiError,
     Client,
@@ -62,7 +63,9 @@ class _Listing(msgspec.Struct):
 @app.command()
 def generate(
     prompt: Annotated[str | None, Argument(help="The text to continue.", show_default="stdin")] = None,
-    file: Annotated[Path | None, Option("--file", "-f", help="Read the prompt from this UTF-8 file.")] = None,
+    file: Annotated[
+        Path | None, Option("--file", "-f", help="A text, .md or .docx file with the prompt.")
+    ] = None,
     instruct: Annotated[bool, Option("--instruct", help="The prompt says what to draft.")] = False,
     revise: Annotated[bool, Option("--revise", help="The prompt says what to change.")] = False,
     precedent: Annotated[
@@ -189,6 +192,8 @@ def _start(start: Callable[[], Session], interrupted: threading.Event, canceller
 
 
 def _read(prompt: str | None, file: Path | None) -> str:
+    if file is not None and file.suffix.lower() in FORMATTED:
+        return as_seen(file, remote.note)
     if file is not None:
         return prompts.decode(file.read_bytes(), str(file))
     if prompt not in (None, "-"):
@@ -203,12 +208,7 @@ def _precedent(client: Client, file: Path | None, published: str | None) -> str:
         return _fetch(client, published)
     if file is None:
         return ""
-    from enbanc.documents import read_document  # It takes longer to import than the rest of the command.
-
-    text, remarks = read_document(file, may_be_masked=True)
-    for remark in remarks:
-        remote.note(f"{file}: {remark}")
-    if not text:
+    if not (text := as_seen(file, remote.note)):
         raise ClientError(f"{file} has no text")
     if (joined := as_if_published(text)) == text:
         return text

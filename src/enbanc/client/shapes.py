@@ -112,6 +112,16 @@ class RequestCounts(msgspec.Struct, frozen=True):
     failed: int
 
 
+class BatchError(msgspec.Struct, frozen=True):
+    code: str
+    message: str
+    line: int | None
+
+
+class BatchErrors(msgspec.Struct, frozen=True):
+    data: list[BatchError]
+
+
 class Batch(msgspec.Struct, frozen=True):
     """It has its result files once its `status` is completed, expired or cancelled."""
 
@@ -120,3 +130,6 @@ class Batch(msgspec.Struct, frozen=True):
     request_counts: RequestCounts
     output_file_id: str | None
     error_file_id: str | None
+    input_file_id: str = ""
+    errors: BatchErrors | None = None
+    """What holds up some of its lines, or what stopped it."""

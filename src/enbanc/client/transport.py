@@ -97,6 +97,9 @@ class Transport:
     def _open(self, url: str, request: Request, timeout_s: float) -> Iterator[IO[bytes]]:
         try:
             with self._opener.open(request, timeout=timeout_s) as response:
+                # Python takes the connection's end for the end of the headers.
+                if response.length is None and not response.chunked and not response.peek(1):
+                    raise http.client.IncompleteRead(b"")
                 yield response
         except urllib.error.HTTPError as error:
             with error:

@@ -24,10 +24,10 @@ def _plain(path: Path) -> str:
     return _HYPHENATED.sub("", text)
 
 
-_READERS: dict[str, Callable[[Path], Document]] = {
-    ".txt": lambda path: finished(_plain(path)),
-    ".md": lambda path: read_markdown(_plain(path)),
-    ".docx": lambda path: read_word(path, str(path)),
+_READERS: dict[str, Callable[[Path, bool], Document]] = {
+    ".txt": lambda path, own_lines: finished(_plain(path), own_lines=own_lines),
+    ".md": lambda path, own_lines: read_markdown(_plain(path), own_lines=own_lines),
+    ".docx": lambda path, own_lines: read_word(path, str(path), own_lines=own_lines),
 }
 
 
@@ -35,17 +35,20 @@ def is_document(path: Path) -> bool:
     return path.suffix.lower() in _READERS
 
 
-def read_document(path: Path, *, may_be_masked: bool = False) -> Document:
-    """Each paragraph is one line, except where masking needs to see that a link or an email wraps."""
+def read_document(path: Path, *, may_be_masked: bool = False, own_lines: bool = False) -> Document:
+    """Each paragraph is one line, except where masking needs to see that a link or an email wraps.
+
+    With `own_lines`, no lines are joined.
+    """
     if not is_document(path):
         raise DocumentError(f"{path} is not a .txt, .md or .docx file: save it again as one")
     try:
-        text, remarks = _READERS[path.suffix.lower()](path)
+        text, remarks = _READERS[path.suffix.lower()](path, own_lines)
     except Refused as error:
         raise Refused(error.line, error.reason, path) from None
     except OSError as error:
         raise DocumentError(f"cannot read {path}: {error.strerror}") from None
-    return Document(text if may_be_masked else unwrap(text), remarks)
+    return Document(text if may_be_masked or own_lines else unwrap(text), remarks)
 
 
 def files_under(folder: Path) -> Iterator[Path]:

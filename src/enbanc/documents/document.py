@@ -71,9 +71,13 @@ def gap(unseen: Remark) -> str:
     return " " if unseen is Remark.BLACKED_OUT else _GAP
 
 
-def finished(text: str, remarks: Collection[Remark] = ()) -> Document:
-    paragraphs = map(_joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", text))))
+def finished(text: str, remarks: Collection[Remark] = (), *, own_lines: bool = False) -> Document:
+    paragraphs = map(_lined if own_lines else _joined, _BLANK_LINES.split(tidy(_NEEDLESS_GAP.sub("", text))))
     return Document("\n\n".join(filter(None, paragraphs)), [each.value for each in Remark if each in remarks])
+
+
+def _lined(paragraph: str) -> str:
+    return "\n".join(" ".join(words) for words in map(str.split, paragraph.split("\n")) if words)
 
 
 def _joined(paragraph: str) -> str:

@@ -47,7 +47,7 @@ _LIST_STYLES |= dict.fromkeys(("none", "disc", "circle", "square"), "")
 _REMARKS = {"img": Remark.PICTURE, "table": Remark.TABLE}
 
 
-def read_markdown(source: str) -> Document:
+def read_markdown(source: str, *, own_lines: bool = False) -> Document:
     """The numbers of a list stay as they were typed, since they number clauses."""
     parser = MarkdownIt(options_update={"inline_definitions": True, "store_labels": True})
     parser.enable(["table", "strikethrough"])
@@ -58,7 +58,7 @@ def read_markdown(source: str) -> Document:
         reader.remarks.add(Remark.FRONT_MATTER)
     reader.read(parser.parse(_FRONT_MATTER.sub(lambda found: "\n" * found[0].count("\n"), source)))
     text = "".join(text for text, _ in closed_up(reader.parts, reader.remarks))
-    return finished(_SPACE.sub(_with_break, text), reader.remarks)
+    return finished(_SPACE.sub(_with_break, text), reader.remarks, own_lines=own_lines)
 
 
 def _with_break(space: re.Match[str]) -> str:

@@ -17,18 +17,18 @@ _CONTENT = {"t", "sym", "drawing", "pict", "object"}
 _CHANGES = {"ins", "del", "moveFrom", "moveTo", "cellIns", "cellDel"}
 
 
-def read_word(file: Path | BinaryIO, name: str) -> Document:
+def read_word(file: Path | BinaryIO, name: str, *, own_lines: bool = False) -> Document:
     """`name` is what an error calls the file."""
     try:
         with zipfile.ZipFile(file) as archive:
-            return _read(Package(archive))
+            return _read(Package(archive), own_lines)
     except (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, SyntaxError, ValueError):
         raise DocumentError(
             f"{name} is not a Word document, or has a password: save it again as .docx"
         ) from None
 
 
-def _read(package: Package) -> Document:
+def _read(package: Package, own_lines: bool) -> Document:
     remarks: set[Remark] = set()
     theme = Theme(package.related("theme"), package.related("settings"))
     styles = Styles(package.related("styles"), package.main.find("background"), theme)
@@ -48,4 +48,4 @@ def _read(package: Package) -> Document:
         remarks.add(Remark.CHANGES)
     if any(element.tag in _CONTENT for margin in package.margins() for element in margin.iter()):
         remarks.add(Remark.HEADER)
-    return finished(PARAGRAPH.join(parts), remarks)
+    return finished(PARAGRAPH.join(parts), remarks, own_lines=own_lines)

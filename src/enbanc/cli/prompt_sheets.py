@@ -1,0 +1,103 @@
+"""The rows of a spreadsheet of prompts. Which cells are sent to the firms is never guessed."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator
+from itertools import islice
+from typing import NamedTuple
+
+from enbanc.cli.sheets import SheetError
+from enbanc.client import prompts
+
+_ONE_COLUMN = "\x1f"
+_DELIMITERS = _ONE_COLUMN + ",;\t|"
+_COLUMNS = {"prompt": "prompt", "prompts": "prompt", "id": "id", "custom_id": "id", "matter": "matter"}
+_SEPARATOR = re.compile(r"\t|\||;\S|,[^\s\d\"'\u2019\u201d]|\D,\d|,\"\w")
+"""One that prose does not have."""
+_HEADER_WITHIN = 100
+"""Rows."""
+
+
+class _Record(NamedTuple):
+    line: int
+    """Where it starts."""
+    cells: list[str]
+    source: str
+
+
+class Header(NamedTuple):
+    line: int
+    titles: list[str]
+    delimiter: str
+
+    @property
+    def columns(self) -> list[str]:
+        """Each title's meaning, or "" if it has none."""
+        return [_COLUMNS.get(title.lower(), "") for title in self.titles]
+
+    @property
+    def fit(self) -> tuple[int, bool]:
+        return len(set(self.columns) - {""}), "prompt" in map(str.lower, self.titles)
+
+    @property
+    def may_be_a_heading(self) -> bool:
+        """It has only "Prompts" to show for it."""
+        return self.fit == (1, False)
+
+
+def header_of(text: str) -> Header | None:
+    """The row that has most of the known titles, among those with one for the prompts."""
+    found: dict[tuple[str, ...], Header] = {}
+    for delimiter in _DELIMITERS:
+        for record in _first_records(text, delimiter):
+            header = Header(record.line, record.cells, delimiter)
+            is_prose = f"{delimiter} " in re.sub('"[^"]*"', "", record.source) and " " in "".join(
+                record.cells
+            )
+            if "prompt" in header.columns and (header.fit[0] > 1 or not is_prose):
+                name = tuple(title.lower() for title in header.titles if title)
+                found[name] = min(found.get(name, header), header, key=lambda each: each.line)
+    fit = max((each.fit for each in found.values()), default=None)
+    if len(best := sorted(each for each in found.values() if each.fit == fit)) > 1:
+        raise SheetError(f"lines {best[0].line} and {best[1].line}: either may be the header; delete one")
+    return next(iter(best), None)
+
+
+def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]]:
+    """Each row's line, and its cells by their columns' meanings."""
+    titled = [at for at, title in enumerate(header.titles) if title]
+    for line, cells, source in _records(text, header.delimiter, header.line, strict=True):
+        if not any(cells) or cells == header.titles:
+            continue
+        if header.may_be_a_heading and (
+            any(cell.lower() in _COLUMNS for cell in cells)
+            or any(cells[at] for at in range(titled[0], min(titled[-1], len(cells))) if at not in titled)
+        ):
+            raise SheetError(f'line {line} does not fit under line {header.line}; call the column "prompt"')
+        is_bare = header.delimiter == _ONE_COLUMN and not source.lstrip().startswith('"')
+        if any(cells[titled[-1] + 1 :]) or (is_bare and _SEPARATOR.search(source.strip())):
+            fix = "put the prompt in quotes, or give each column a title"
+            raise SheetError(f"line {line}: more cells than titles; {fix}")
+        yield line, dict(zip(header.columns, cells, strict=False))
+
+
+def _first_records(text: str, delimiter: str) -> Iterator[_Record]:
+    """As far as they can be read with this delimiter, which may be the wrong one."""
+    try:
+        yield from islice(_records(text, delimiter), _HEADER_WITHIN)
+    except SheetError:
+        return
+
+
+def _records(text: str, delimiter: str, first: int = 1, *, strict: bool = False) -> Iterator[_Record]:
+    lines, read = list(io.StringIO(text, newline=""))[first - 1 :], 0
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=strict)
+    try:
+        for cells in reader:
+            source = "".join(lines[read : reader.line_num])
+            yield _Record(first + read, [prompts.tidy(cell).strip() for cell in cells], source)
+            read = reader.line_num
+    except csv.Error:
+        problem = "a quote is not closed, or has text after it, or the cell is too long"
+        raise SheetError(f"line {first + read}: {problem}; save it again from a spreadsheet") from None

@@ -1,0 +1,73 @@
+"""Files of prompts are read as their authors meant, or refused before anything is sent."""
+
+from pathlib import Path
+
+import docx
+import pytest
+
+from enbanc.cli import generate
+from enbanc.cli.prompt_files import Split, read_prompts
+from enbanc.errors import Explained
+from tests.client.test_batch_command import read
+
+FIRST, SECOND = PROMPTS = ["The Buyer shall", "Rent is 1,000"]
+ROWS = f'id,prompt,matter\r\n1,{FIRST},Loft\r\n2,"{SECOND}",Loft\r\n'
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.csv", f'id,"Who\nasked",prompt,draft\n1,Ada Quill,{FIRST},\n2,Bo Reed,"{SECOND}",\n'),
+        ("a.csv", f"Prompts\r\n{ROWS}"),
+        ("a.csv", f"Prompts,,Monday\r\n,,\r\n{ROWS}"),
+        ("a.csv", f"Prompts;;Monday\nclient;prompt;draft\nAda Quill;{FIRST};\nBo Reed;{SECOND};\n"),
+        ("a.csv", f"Prompts\n\nprompt\n{FIRST}\n{SECOND}\n"),
+        ("a.csv", f',,\n,Prompts,\n,{FIRST},\n,"{SECOND}",\n'),
+        ("a.txt", f'Leases\t\t\r\nid\tprompt\tmatter\r\n1\t{FIRST}\tLoft\r\n2\t"{SECOND}"\tLoft\r\n'),
+        ("a.txt", f"Prompts\n{FIRST}\n{SECOND}\n"),
+    ],
+)
+def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: str) -> None:
+    assert [each.text for each in read(tmp_path / name, content)] == PROMPTS
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "cause"),
+    [
+        (
+            "a.csv",
+            "The Buyer shall\nPayment is due, prompt, and whole\nThe Seller, if asked, shall\n",
+            "no header",
+        ),
+        ("a.csv", "Prompts\nA-1,The Buyer shall,Loft\n", "line 2: more cells"),
+        ("a.csv", "Prompts,,Monday\nA-1,The Buyer shall,Loft\n", "line 2 does not fit under line 1"),
+        ("a.csv", "Prompts,Monday\nid,text\nA-1,The Buyer shall\n", "line 2 does not fit under line 1"),
+        ("a.csv", "prompt,Monday\nclient,prompt\nAda Quill,The Buyer shall\n", "lines 1 and 2: either"),
+        ("a.txt", "Ada Quill\tThe Buyer shall\n", "has tabs"),
+        ("a.md", "| client | prompt |\n| - | - |\n| Ada Quill | The Buyer shall |\n", "has a table"),
+        ("a.md", "Write to ada@example.org\nor to the office,\nand\n", "3 prompts, one a line, or 1"),
+    ],
+)
+def test_no_column_or_line_is_guessed(tmp_path: Path, name: str, content: str, cause: str) -> None:
+    with pytest.raises(Explained, match=cause):
+        read(tmp_path / name, content)
+
+
+@pytest.mark.parametrize("name", ["a.md", "a.docx"])
+def test_a_document_is_split_at_its_own_lines(tmp_path: Path, name: str) -> None:
+    path, lines = tmp_path / name, ["Write to ada@example.org", "The Buyer shall", "The Seller shall"]
+    path.write_text("\n".join(lines))
+    if name == "a.docx":
+        word = docx.Document()
+        word.add_paragraph("\n".join(lines))
+        word.save(str(path))
+    assert [each.text for each in read_prompts(path, Split.LINES, print)] == lines
+    [whole] = read_prompts(path, Split.PARAGRAPHS, print)
+    assert whole.text.split() == " ".join(lines).split()
+
+
+def test_one_prompt_in_markdown_loses_what_its_reader_does_not_see(tmp_path: Path) -> None:
+    (path := tmp_path / "a.md").write_text(
+        "---\nclient: Quill\n---\nThe Buyer shall ~~not~~ pay<!-- 900 -->\n"
+    )
+    assert generate._read(None, path) == "The Buyer shall pay"

@@ -1,0 +1,233 @@
+"""Whichever gateway runs a batch, and whenever it begins to, each line has its one right result."""
+
+import asyncio
+import itertools
+from pathlib import Path
+from typing import Any
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.gateway.batches import run
+from enbanc.gateway.http.replies import ApiError
+from enbanc.gateway.masking.detector import Detector
+from enbanc.store.backup import backups
+from enbanc.store.tables import accounts
+from enbanc.store.tables.batches import Batches
+from enbanc.store.tables.sessions import Sessions
+from enbanc.wire.feeds import Feeds
+from tests.gateway.batches.desk import Desk, line
+from tests.gateway.batches.test_promises import on_both_databases, two_wait  # noqa: F401
+from tests.gateway.conftest import rig_on
+from tests.gateway.rig import Client, until
+from tests.gateway.test_admission import replace_roster
+from tests.store.harm import lose
+
+
+async def obstacles(desk: Desk, batch: Any, code: str) -> Any:
+    """Waits until the batch names this one."""
+    found = []
+
+    async def is_named() -> bool:
+        errors = (await desk.api.batches.retrieve(batch.id)).errors
+        found[:] = [each for each in (errors.data if errors else ()) if each.code == code]
+        return bool(found)
+
+    await until(is_named)
+    return found[0]
+
+
+@pytest.mark.usefixtures("two_wait")
+@pytest.mark.parametrize("landed", [False, True])
+@pytest.mark.parametrize("step", range(7))
+async def test_a_gateway_may_stop_at_any_write_though_the_roster_changes_and_the_input_goes(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch, step: int, landed: bool
+) -> None:
+    writes, stopped, resumed, store = itertools.count(), asyncio.Event(), asyncio.Event(), desk.rig.store
+
+    def stopping(real: Any) -> Any:
+        async def write(*arguments: Any, **options: Any) -> Any:
+            if next(writes) != step:
+                return await real(*arguments, **options)
+            if landed:
+                await real(*arguments, **options)
+            stopped.set()
+            await resumed.wait()
+            raise asyncio.CancelledError
+
+        return write
+
+    for kind, name in (Sessions, "create"), (Batches, "record"), (Batches, "conclude"), (Batches, "finish"):
+        monkeypatch.setattr(kind, name, stopping(getattr(kind, name)))
+    monkeypatch.setattr("enbanc.gateway.starting.intake._LAST_WRITES_S", 0)
+    await desk.rig.only_gateway(drain_s=0)
+    desk = Desk(desk.rig)
+    batch = await desk.submit([line("a", n=2), b"bad\n", line("b", n=2), line("c", n=2)])
+
+    async def has_stopped() -> bool:
+        await desk.write(await desk.open_sessions())
+        return stopped.is_set()
+
+    await until(has_stopped)
+    begun = {int(name[-8:-3]) for (name,) in await store.database.read("SELECT id FROM sessions")}
+    await desk.rig._gateways[-1].aclose()
+    resumed.set()
+    await replace_roster(desk.rig)
+    desk.rig.puppet.report([])
+    for place in 1, 3:  # as the deletion of another batch's sessions does
+        other = f"{batch.id[6:26]}{'0' * 12}{place:05}000"
+        await store.database.write("INSERT INTO tombstones (id, number, deleted_at) VALUES ($1, 0, 1)", other)
+    await desk.rig.only_gateway()
+    desk = Desk(desk.rig)
+    batch = await desk.ended(batch)
+    records = await desk.records(batch.output_file_id)
+    written = [name for place, name in ((1, "a"), (3, "b")) if place in begun] + ["c"]
+    assert [each["custom_id"] for each in records] == written
+    codes = sorted(code for _, code in await desk.failures(batch))
+    assert codes == ["invalid_json"] + ["session_deleted"] * (3 - len(written))
+    for body in (each["response"]["body"] for each in records):
+        sessions = await store.sessions.get_many([choice["session"] for choice in body["choices"]])
+        assert [each.roster for each in sessions] == [body["system_fingerprint"]] * 2
+    assert len(await store.database.read("SELECT 1 FROM sessions")) == 2 * len(written)
+
+
+@on_both_databases
+async def test_lines_that_finish_between_two_gateways_outlast_their_input(desk: Desk) -> None:
+    batch = await desk.submit([line("a"), line("b", n=2, matter="Loft")])
+    sessions = await desk.open_sessions(3)
+    await desk.rig._gateways[-1].aclose()
+    await desk.write(sessions)
+    await desk.rig.store.erasures.erase(batch.input_file_id)
+    await desk.rig.only_gateway()
+    desk = Desk(desk.rig)
+    records = await desk.records((await desk.ended(batch)).output_file_id)
+    assert [each["custom_id"] for each in records] == ["a", "b"]
+
+
+async def test_lines_that_an_earlier_version_started_go_on(desk: Desk) -> None:
+    batch, database = await desk.submit([line("a"), line("b", n=3)]), desk.rig.store.database
+    sessions = await desk.open_sessions(4)
+    await desk.rig._gateways[-1].aclose()
+    await database.write("DELETE FROM batch_results")
+    await database.write("DELETE FROM inventory WHERE kind = 'batch_results'")
+    for table in "live", "sessions", "inventory":
+        await database.write(f"DELETE FROM {table} WHERE id = $1", sessions[-1])
+    await desk.rig.only_gateway()
+    desk = Desk(desk.rig)
+    assert await desk.open_sessions(4) == sessions
+    assert (await desk.ended(batch)).request_counts.completed == 2
+
+
+@pytest.mark.usefixtures("two_wait")
+async def test_a_new_gateway_that_finds_a_long_queue_goes_on(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as before:
+        before.setattr(run, "WAITING", 6)
+        batch = await desk.submit(map(line, range(8)))
+        sessions = await desk.open_sessions(6)
+    await desk.rig._gateways[-1].aclose()
+    await desk.write(sessions[:2])
+    await desk.rig.only_gateway()
+    desk = Desk(desk.rig)
+
+    async def has_counted_them() -> bool:
+        return (await desk.api.batches.retrieve(batch.id)).request_counts.completed == 2
+
+    await until(has_counted_them)
+    assert (await desk.ended(batch)).request_counts.completed == 8
+
+
+@pytest.mark.usefixtures("two_wait")
+async def test_lines_that_wait_for_a_removed_firm_keep_out_no_others(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    batch, old = await desk.submit(map(line, range(4))), desk.rig.puppet.roster.id
+    await desk.open_sessions(2)
+    monkeypatch.setattr(Feeds, "absent", lambda _, roster: ["firm-01"] * (roster == old))
+    await replace_roster(desk.rig)
+    later = await desk.rig.store.sessions.get_many((await desk.open_sessions(4))[2:])
+    assert [each.roster for each in later] == [desk.rig.puppet.roster.id] * 2
+    assert (await obstacles(desk, batch, "firm_unavailable")).message.endswith(f"{old} wait for firm-01")
+
+
+async def test_a_line_that_cannot_be_masked_holds_up_only_those_that_rely_on_it(desk: Desk) -> None:
+    Detector.terms.side_effect = ApiError(503, "masking_unavailable", "no model")
+    lines = line("masked", mask=True, matter="Loft"), line("plain"), line("after", matter="Loft")
+    batch = await desk.submit(lines)
+    assert [name[-8:-3] for name in await desk.open_sessions(1)] == ["00002"]
+    assert (await obstacles(desk, batch, "masking_unavailable")).line == 1
+    Detector.terms.side_effect = lambda *_: {"Tenant": "Party"}
+    records = await desk.records((await desk.ended(batch)).output_file_id)
+    sessions = [await desk.rig.store.sessions.get(each["response"]["body"]["id"]) for each in records]
+    assert [bool(each.masking) for each in sessions] == [True, False, True]
+
+
+@pytest.mark.usefixtures("two_wait")
+async def test_a_damaged_session_holds_up_its_own_line_alone(desk: Desk, address: str) -> None:
+    batch = await desk.submit(map(line, range(5)))
+    await lose(desk.rig.store, address, "live", "id = $1", first := (await desk.open_sessions(2))[0])
+
+    async def others_are_written() -> bool:
+        await desk.write(name for name in await desk.open_sessions() if name != first)
+        return (await desk.api.batches.retrieve(batch.id)).request_counts.completed == 4
+
+    await until(others_are_written)
+    assert (await obstacles(desk, batch, "store_damaged")).line == 1
+
+
+@pytest.mark.parametrize(
+    "new_roster",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a line's ids do not depend on its roster"
+            ),
+        ),
+    ],
+)
+@pytest.mark.usefixtures("two_wait")
+async def test_an_id_that_a_restored_batch_gives_again_names_the_same_text(
+    desk: Desk, address: str, tmp_path: Path, tokenizer: Tokenizer, new_roster: bool
+) -> None:
+    batch = await desk.submit([line("a"), line("b"), line("c", n=2)])
+    await desk.open_sessions(2)
+    await backups.back_up(address, tmp_path / "backup")
+
+    async def recipes(desk: Desk) -> dict[str, Any]:
+        *_, last = await desk.records((await desk.ended(batch)).output_file_id)
+        ids = [choice["session"] for choice in last["response"]["body"]["choices"]]
+        return {
+            each.id: (each.roster, each.settings.seed) for each in await desk.rig.store.sessions.get_many(ids)
+        }
+
+    before = await recipes(desk)
+    await backups.restore(tmp_path / "backup", str(tmp_path / "new.db"), removals=address)
+    async with rig_on(tmp_path / "new.db", tokenizer) as rig:
+        if new_roster:
+            await replace_roster(rig)
+        after = await recipes(Desk(rig, Client(rig.http, rig.url, desk.user.key)))
+    assert len(set(after.values())) == 2
+    assert after == {name: before.get(name, recipe) for name, recipe in after.items()}
+
+
+async def test_a_wrong_date_does_not_stop_a_batch_but_its_keys_end_does(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store, maker = desk.rig.store, Desk(desk.rig, await desk.rig.client("Ada"))
+    batch = await maker.submit([line("a")])
+    key, ends_at = accounts.key_id(maker.user.key), batch.created_at + 12 * 3600
+    await store.database.write("UPDATE keys SET expires_at = $2 WHERE id = $1", key, ends_at)
+    monkeypatch.setattr(accounts, "time", Mock(time=lambda: ends_at + 12 * 3600))
+    monkeypatch.setattr(store.batches, "beat", beat := AsyncMock(wraps=store.batches.beat))
+
+    async def has_looked() -> bool:
+        return beat.call_count > 3 or bool((await store.batches.get(batch.id)).stop_reason)
+
+    await until(has_looked)
+    assert (await desk.api.batches.retrieve(batch.id)).status == "in_progress"
+    await store.uptime.advance(12 * 60)
+    assert await desk.failures(await desk.ended(batch, writing=False)) == [("a", "invalid_api_key")]
