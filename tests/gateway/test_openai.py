@@ -389,9 +389,7 @@ async def test_a_refused_prompt_of_a_list_leaves_none_of_the_others(rig: Rig) ->
     assert await rig.store.database.read("SELECT id FROM sessions UNION SELECT id FROM tombstones") == []
     full = await rig.client("Ada", await rig.gateway(max_sessions=1, max_queued=0))
     await full.call("POST", "/v1/completions", 429, json={"model": "enbanc", "prompt": ["a", "b"]})
-    started = await rig.puppet.next_session()
-    await until(lambda: Cancel(started, deleted=True) in rig.puppet.heard)
-    assert (await rig.user.get("/v1/sessions"))["data"] == []
+    assert await rig.store.database.read("SELECT id FROM sessions UNION SELECT id FROM tombstones") == []
 
 
 async def test_a_waiting_chat_request_gets_the_new_rosters_template(rig: Rig, tmp_path: Path) -> None:
