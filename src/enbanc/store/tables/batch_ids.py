@@ -48,6 +48,10 @@ def result(batch: str, place: int) -> str:
     return f"{batch}{place:05}"
 
 
+def results(batch: str) -> Range:
+    return batch, result(batch, LAST_PLACE)
+
+
 def result_file(batch: str, *, failed: bool) -> str:
     return f"file-{batch.removeprefix('batch_')}-{'errors' if failed else 'output'}"
 
