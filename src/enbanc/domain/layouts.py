@@ -46,8 +46,8 @@ def without_layout(messages: Sequence[Turn]) -> list[str]:
 
 
 def own_words(content: str) -> str:
-    """A user's message without the precedent before it."""
-    return content.rpartition(_AFTER_PRECEDENT)[2]
+    """A user's message without what a layout puts before and after her words."""
+    return content.rpartition(_AFTER_PRECEDENT)[2].removesuffix(_AFTER_REVISION)
 
 
 def parts(content: str) -> list[str]:

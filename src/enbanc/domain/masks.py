@@ -53,9 +53,10 @@ _UNFINISHED = {
 _CUT = re.compile(rf"(?:\[[A-Za-z]{{0,10}}(?: [0-9-]{{0,11}})?|{LABEL.pattern}-?)\Z")
 _LEFT_OVER = re.compile(
     rf"\[(?:(?i:{'|'.join(KINDS)})(?![a-z])[^][\n]{{0,20}}|[A-Za-z]{{2,20}} {_NUMBER})\]"
+    r"|\[[A-Z][A-Za-z][\w'\u2019 /-]{1,40}\]"
     rf"|\b(?P<bare>{_PLACEHOLDER[2].pattern})"
 )
-"""What looks like a placeholder, also as models misspell or imitate one: [party1], [Party B], [Date 1]."""
+"""What looks like a placeholder, also as models misspell or imitate one: [party1], [Date 1], [Full Name]."""
 CONTEXT = 40
 """The characters before a text that can change how it is revealed."""
 Version = Annotated[int, Meta(ge=0, lt=2**53)]
@@ -137,7 +138,7 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
 
         A bare label that the prompt had is her own word, as when a contract calls its sides Party 1 and 2.
         """
-        found = list(_LEFT_OVER.finditer(text if self.masks else ""))
+        found = [each for each in _LEFT_OVER.finditer(text) if self.masks or not each["bare"]]
         own = self.own_labels() if found else set()
         left = (each[0] for each in found if not (each["bare"] and (each[0] in own or _is_prose(each, ""))))
         return list(dict.fromkeys(left))

@@ -10,7 +10,7 @@ import docx
 import psutil
 import pytest
 
-from enbanc.domain.turn import Turn
+from enbanc.domain.layouts import lay_out
 from enbanc.gateway.page.redline import redline
 from tests.gateway.rig import Rig
 
@@ -87,7 +87,7 @@ async def test_the_export_does_not_credit_an_opening_of_unknown_origin_to_the_au
 def test_a_redline_takes_bounded_work_and_still_holds_both_texts() -> None:
     words = [f"w{at % 120}" for at in range(6000)]
     old, new = "; ".join(words), " ".join(words)
-    turns = (Turn("assistant", old), Turn("user", "Drop the semicolons"))
+    turns = lay_out("revise", old, "Drop the semicolons")
     began = time.thread_time()
     parts = redline(SimpleNamespace(prompt_text="", clause_start=0, messages=turns), new, whole=True).parts
     assert time.thread_time() - began < 15  # With no bound it takes over a minute.

@@ -110,8 +110,8 @@ async def test_a_release_goes_with_its_words(page: Page, rig: Rig) -> None:
 async def test_a_choice_that_the_gateway_refuses_can_be_taken_back(page: Page, rig: Rig) -> None:
     await sign_in(page, rig.url, rig.user.key)
     await page.get_by_label("Opening words").fill(f"{NAME} shall")
-    await page.get_by_label("Another name or phrase to hide").evaluate("(box) => box.maxLength = 999")
-    await hide(page, "long " * 50)
+    await page.get_by_label("Another name or phrase to hide").evaluate("(box) => box.maxLength = 9999")
+    await hide(page, "long " * 250)
     await expect(page.locator("#masking-problem")).to_contain_text("Take a choice back")
     await page.locator("#masks button", has_text="long long").click()
     assert await sent(rig, await press(page, "Start drafting")) == "[Party 1] shall"

@@ -31,7 +31,27 @@ def _shared(masking: Masking) -> Masking:
 def readable_stream(tokenizer: Tokenizer, session: Session) -> TextStream:
     if session.masking and session.masking.masks:
         return RevealedStream(tokenizer, session.prompt, session.settings, session.masking)
+    if session.masking:
+        return WatchedStream(tokenizer, session.prompt, session.settings, session.masking)
     return TextStream(tokenizer, session.prompt, session.settings)
+
+
+class WatchedStream(TextStream):
+    """The text of a masked session that had nothing to hide. The models may still make placeholders up."""
+
+    def __init__(
+        self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings, masking: Masking
+    ) -> None:
+        super().__init__(tokenizer, prompt, settings)
+        self._masking, self._said = _shared(masking), ""
+
+    def feed(self, tokens: Sequence[int]) -> Fed:
+        fed = super().feed(tokens)
+        self._said += fed.text
+        return fed
+
+    def unknown_placeholders(self) -> list[str]:
+        return self._masking.unknown_placeholders(self._said + self.held)
 
 
 class RevealedStream(TextStream):

@@ -26,7 +26,10 @@ async def show_passages(request: web.Request) -> web.Response:
 @routes.get(f"{_SESSION}/redline")
 async def show_redline(request: web.Request) -> web.Response:
     session, record, whole = await _read(request, await caller(request))
-    return reply(await asyncio.to_thread(redline, session, record.text, whole=whole))
+    changes = await asyncio.to_thread(redline, session, record.text, whole=whole)
+    if session.masking:
+        changes.unknown_placeholders = session.masking.unknown_placeholders(changes.accepted())
+    return reply(changes)
 
 
 @routes.get(f"{_SESSION}/export.docx")

@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from enbanc.domain.layouts import is_revision
 from enbanc.domain.session import Session
 from enbanc.gateway.page.reach import last_shared_sentence, sentence_bounds
 
@@ -34,11 +35,16 @@ class Redline(msgspec.Struct):
     """The end of the earlier clause, if the revision was cut off or stopped, or is not there yet."""
     unplaced: str = ""
     """The text of the last part, if it is too unfinished to show which words it replaces or repeats."""
+    unknown_placeholders: list[str] = []
+    """Those of the whole clause, `unreached` included, for which no name is known."""
 
     def whole_clause(self) -> list[Piece]:
         """The revision as far as it can be placed, and then the rest of the earlier clause."""
         placed = self.parts[:-1] if self.unplaced else self.parts
         return [*placed, Piece("kept", self.unreached)] if self.unreached else placed
+
+    def accepted(self) -> str:
+        return "".join(part.text for part in self.whole_clause() if part.kind != "deleted")
 
 
 class _Matcher(difflib.SequenceMatcher[str]):
@@ -61,13 +67,13 @@ class _Matcher(difflib.SequenceMatcher[str]):
 
 
 def redline(session: Session, text: str, *, whole: bool) -> Redline:
-    """The earlier clause is the assistant's last finished message. If there is none, all is kept.
+    """A revision's earlier clause is the assistant's last finished message. Other sessions keep all.
 
     Only a `whole` revision, which the models ended themselves, can have deleted the end of that clause.
     """
     clause = session.prompt_text[session.clause_start :] + text
     earlier = [message.content for message in session.messages[:-1] if message.role == "assistant"]
-    if not earlier:
+    if not (earlier and is_revision(session.messages)):
         return Redline([Piece("kept", clause)])
     old, new = _WORDS.findall(earlier[-1]), _WORDS.findall(clause)
     found = Redline(_changes(old, new)) if whole else _broken_off(old, new)

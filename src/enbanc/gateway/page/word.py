@@ -33,11 +33,11 @@ def document(session: Session, author: str, record: Passages, changes: Redline |
     """With `changes`, a revision shows as tracked changes to the clause that it revises."""
     opening = session.prompt_text[session.clause_start :]
     text = record.text
-    unknown = session.masking.unknown_placeholders(opening + text) if session.masking else []
     word = _blank(session, author)
     write(word.add_heading(level=1), [Piece("kept", _legible(session.matter) or "Draft clause")])
     changes = changes or Redline([Piece("kept", opening + text)])
     parts = changes.whole_clause()
+    unknown = session.masking.unknown_placeholders(changes.accepted()) if session.masking else []
     for warning in _warnings(opening + text, changes, unknown):
         write(paragraph := word.add_paragraph(), [Piece("kept", _legible(warning))])
         for run in paragraph.runs:
@@ -112,7 +112,8 @@ def _account(
         read = "an instruction" if session.messages else "a precedent"
         sentences.append(f"The models also read {read}, which is not reproduced here.")
     if unknown:
-        sentences.append("They had placeholders for some names and details.")
+        if session.masking and session.masking.masks:
+            sentences.append("They had placeholders for some names and details.")
         sentences.append(f"Nothing could be put back for {', '.join(unknown)}.")
     elif session.masking and session.masking.masks:
         sentences.append("They had placeholders for some names and details, which have been put back.")

@@ -9,7 +9,7 @@ from collections.abc import AsyncGenerator, Callable
 from enbanc.domain.events import Commit, Done, Paused, Queued, Reading, Resumed
 from enbanc.domain.text import TextStream
 from enbanc.gateway.http.replies import store_damaged
-from enbanc.gateway.masking.revealing import RevealedStream
+from enbanc.gateway.masking.revealing import RevealedStream, WatchedStream
 from enbanc.gateway.reading.hub import Tail
 from enbanc.wire.feeds import Feeds
 
@@ -70,7 +70,7 @@ async def events(
             place_at = time.monotonic() + _QUIET_S
             yield Commit(start, fresh[:taken], released)
         elif finish_reason:
-            unknown = text.unknown_placeholders() if isinstance(text, RevealedStream) else []
+            unknown = text.unknown_placeholders() if isinstance(text, RevealedStream | WatchedStream) else []
             yield Done(finish_reason, start, text.held, tail.failure, unknown)
             return
         elif tail.damaged:

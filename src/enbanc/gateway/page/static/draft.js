@@ -138,6 +138,7 @@ export class Draft {
     byId("unplaced").textContent = unplaced.trim() && `Copy and Export leave out the unfinished “${unplaced.trim()}”.`;
     byId("redline").replaceChildren(...parts.map(({ kind, text }) => element(TAGS[kind], {}, text)));
     [byId("unreached").textContent, byId("unreached-box").hidden] = [unreached.trim(), !unreached.trim()];
+    pointOut(session, byId("clause"), byId("made-up"), byId("unreached"));
     Object.assign(byId("redline-box"), { hidden: false, open: true });
     if (getSelection().isCollapsed) scrollTo(0, 0);
   }
@@ -176,7 +177,8 @@ export class Draft {
   async #reseed(session, count, parent = session.parent) {
     const { id, prompt, clause_start, messages, chat_template_kwargs, masking } = session;
     const text = messages.length ? { messages, chat_template_kwargs } : { prompt, clause_start };
-    const body = { ...inherited(session), ...text, parent, mask: Boolean(masking) };
+    // Not false: the matter of an unmasked draft may have hidden some of its words since.
+    const body = { ...inherited(session), ...text, parent, mask: masking ? true : undefined };
     const [signal, read] = [this.#signal, this.#read];
     try {
       // A sibling may not share this one's choices. With no `seen`, its releases take back no Hide.

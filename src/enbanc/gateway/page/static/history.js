@@ -41,8 +41,8 @@ export class History {
     // Drafts go on being written while another is on screen, and a start that has no answer may land at any time.
     setInterval(() => (anyInDoubt() || [...this.#rows.values()].some((row) => row.open)) && this.#poll(), POLL_MS);
     // She also makes drafts in other tabs and programs.
-    setInterval(() => this.#poll(), IDLE_POLL_MS);
-    addEventListener("focus", () => this.#poll());
+    setInterval(() => this.#poll({ everyRow: true }), IDLE_POLL_MS);
+    addEventListener("focus", () => this.#poll({ everyRow: true }));
   }
 
   async reload() {
@@ -134,15 +134,28 @@ export class History {
     this.#fetchMatters();
   }
 
-  async #poll() {
+  /** The ids of `page` and of those after it, as far down as the list goes. Null if the gateway does not answer. */
+  async #idsFrom(page) {
+    const ids = new Set();
+    for (; page; page = await this.#api.read(this.#path(page.next)).catch(() => null)) {
+      for (const { id } of page.data) ids.add(id);
+      if (!page.next || ids.size >= this.#rows.size) return ids;
+    }
+    return null;
+  }
+
+  /** A row that the gateway no longer lists may have been deleted elsewhere. */
+  async #poll({ everyRow = false } = {}) {
     const { signal } = this.#request;
     if (document.hidden) return;
     const page = await this.#api.read(this.#path()).catch(() => null);
     if (!page) return;
     if (!signal.aborted) this.#addNewer(page);
     page.data.forEach((session) => this.update(session));
+    const listed = (everyRow || !page.next) && (await this.#idsFrom(page));
     for (const [id, { open }] of [...this.#rows]) {
-      if (!open || page.data.some((session) => session.id === id)) continue;
+      const missing = listed && !signal.aborted && !listed.has(id);
+      if (!(open || missing) || page.data.some((session) => session.id === id)) continue;
       const gone = (error) => error.status === 404 && announceDeleted(id);
       await this.#api.read(outputPath(id)).then((session) => this.update(session), gone);
     }

@@ -80,6 +80,7 @@ export function mountKeys(api, signOut) {
       made.focus();
     });
     make.disabled = false;
+    if (!shownOnce.hidden) made.scrollIntoView({ block: "center" }); // Its row has pushed it down.
   };
   dialog.onclose = forgetMade;
   open.onclick = () => attempt(() => dialog.showModal());

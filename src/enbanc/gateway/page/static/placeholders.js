@@ -6,11 +6,16 @@ import { listed, say } from "./dom.js";
 const highlight = globalThis.Highlight ? new Highlight() : new Set();
 CSS.highlights?.set("made-up", highlight);
 
-/** Name them in `box`, and mark them in the element that shows the session's `clause`. */
-export function pointOut(session, clause, box) {
-  const unknown = [...new Set([...session.carried_placeholders, ...session.unknown_placeholders])];
+/** Name them in `box`, and mark them in the element that shows the session's `clause`, or its unrevised `rest`. */
+export function pointOut(session, clause, box, rest = null) {
+  const { carried_placeholders, unknown_placeholders, redline } = session;
+  const unknown = [...new Set([...carried_placeholders, ...unknown_placeholders, ...(redline?.unknown_placeholders ?? [])])];
   const message = `No name or detail is known for ${listed(unknown)}. Replace ${unknown.length > 1 ? "them" : "it"} before use.`;
   say(box, unknown.length ? message : "", "wait");
+  for (const part of [clause, rest].filter(Boolean)) mark(part, unknown);
+}
+
+function mark(clause, unknown) {
   for (const range of highlight) {
     if (clause.contains(range.startContainer) || !range.startContainer.isConnected) highlight.delete(range);
   }

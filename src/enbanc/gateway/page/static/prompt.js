@@ -3,7 +3,8 @@
 import { LAYOUTS } from "./layouts.js"; // The gateway writes it, from domain/layouts.py.
 
 const GAP = "\n\n";
-const AFTER_PRECEDENT = LAYOUTS.instruct[0].content.replace(/\{\w+\}/g, "");
+const withoutSlots = ({ content }) => content.replace(/\{\w+\}/g, "");
+const [AFTER_PRECEDENT, AFTER_REVISION] = [LAYOUTS.instruct[0], LAYOUTS.revise.at(-1)].map(withoutSlots);
 
 const user = (content) => ({ role: "user", content: content.toWellFormed() });
 const assistant = (content) => ({ role: "assistant", content: content.toWellFormed() });
@@ -35,11 +36,11 @@ export function split(session) {
   if (!turns.length) return { precedent: prompt.slice(0, end).trimEnd(), instruction: "", opening };
   const asked = turns.slice(-2).map(({ content }) => content).join(GAP);
   const at = turns.length === 1 ? asked.lastIndexOf(AFTER_PRECEDENT) : -1;
-  if (at < 0) return { precedent: "", instruction: asked, opening };
+  if (at < 0) return { precedent: "", instruction: asked.replace(AFTER_REVISION, ""), opening };
   return { precedent: asked.slice(0, at), instruction: asked.slice(at + AFTER_PRECEDENT.length), opening };
 }
 
-export const isRevision = (session) => instructions(session).some(({ role }) => role === "assistant");
+export const isRevision = ({ messages }) => messages.length > 1 && messages[0].content === LAYOUTS.revise[0].content;
 
 /** Whether there is anything to see. */
 export const hasWords = (text) => /[^\s\p{Cc}\p{Default_Ignorable_Code_Point}\u2800]/u.test(text);

@@ -10,16 +10,16 @@ import { follow, ifStreamIsFree } from "./stream.js";
 const POLL_MS = 500;
 const QUEUED_POLL_MS = 3000;
 const UNSTOPPED = "There is no answer yet, so it may be that the draft is still being written. Trying again…";
-const RECONNECTING = "The connection was lost. Drafting goes on, and this page will catch up by itself.";
+const RECONNECTING = "The connection was lost. That does not stop the draft, and this page will catch up by itself.";
 export const READING = "The firms are reading your text.";
 const NOTHING_ADDED =
   "The models added nothing: they take the clause to be complete. " +
   "To go on, choose “Edit and continue” and write the first words of the next sentence.";
 const ENDINGS = {
   length: ["The length limit cut this clause off. Choose “Edit and continue” to carry on from here.", "wait"],
-  cancelled: ["This draft was stopped. What was written is saved.", "plain"],
+  cancelled: ["This draft was stopped.", "plain"],
   roster_retired: ["The operator retired the models that were writing this. You can continue with the new ones."],
-  failed: ["This draft could not be finished. What was written is saved."],
+  failed: ["This draft could not be finished."],
 };
 
 /** The session, however long the gateway takes to come back. `box` says so meanwhile. */
@@ -111,5 +111,6 @@ function notice(session, noun) {
   }
   if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
   const [message, tone] = ENDINGS[finish_reason] ?? [];
-  return [error ? `${message} The reason: ${error}` : message, tone];
+  const written = ["cancelled", "failed"].includes(finish_reason) && (text ? "What was written is saved." : "Nothing was written.");
+  return [[message, written, error && `The reason: ${error}`].filter(Boolean).join(" "), tone];
 }
