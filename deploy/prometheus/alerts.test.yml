@@ -78,12 +78,31 @@ tests:
       - {series: 'enbanc_firm_silent{firm="firm-07"}', values: 0x10}
       - {series: 'enbanc_server_up{firm="firm-07", server="0"}', values: 1x10}
       - {series: 'enbanc_server_up{firm="firm-07", server="1"}', values: 1 1 stale}
+      - {series: 'enbanc_problem{kind="server", name="firm-07/1"}', values: _ _ 1x8}
     alert_rule_test:
       - eval_time: 8m
         alertname: ServerLost
         exp_alerts:
           - exp_labels: {firm: firm-07, server: "1", severity: ticket}
             exp_annotations: {summary: "firm-07/1 has stopped serving."}
+
+  - name: an alert lasts as long as the status names its problem, and each node has its own
+    interval: 1m
+    input_series:
+      - {series: enbanc_coordinators, values: 2 1x29}
+      - {series: 'enbanc_server_up{firm="firm-07", server="1"}', values: 1 stale}
+      - {series: 'enbanc_problem{kind="server", name="firm-07/1"}', values: _ 1x9 stale}
+      - {series: 'enbanc_problem{kind="node", name="west"}', values: _ 1x9 stale}
+      - {series: 'enbanc_problem{kind="node", name="gateway-b"}', values: _ 1x9 stale}
+      - {series: 'enbanc_problem{kind="damage"}', values: _ 1x9 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="RedundancyLost"}', value: 2}
+          - {labels: '{alertname="ServerLost"}', value: 1}
+          - {labels: '{alertname="StoreDamaged"}', value: 1}
+      - {expr: count(ALERTS), eval_time: 13m}
 
   - name: only the certificate with 13 days left is reported
     interval: 1m

@@ -52,11 +52,17 @@ groups:
 
       - alert: RedundancyLost
         expr: >-
-          min(up{job="enbanc"}) == 0
-          or max(enbanc_coordinators) < max(max_over_time(enbanc_coordinators[1d]))
+          max by (name) (enbanc_problem{kind="node"} and on (job, instance) enbanc_coordinators > 0)
+          or on () (min(up{job="enbanc"}) == 0)
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A gateway or a coordinator is down."}
+        annotations: {summary: '{{ or $labels.name "A gateway" }} is down or cut off.'}
+
+      - alert: StoreDamaged
+        expr: max(enbanc_problem{kind="damage"})
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The store has lost rows, and the copies that have them will expire."}
 
       - alert: StoreNodeLost
         expr: max by (node) (enbanc_store_node_up) == 0
@@ -72,12 +78,17 @@ groups:
 
       - alert: ServerLost
         expr: >-
-          max by (firm, server) (max_over_time(enbanc_server_up[1d])) == 1
-          unless max by (firm, server) (enbanc_server_up) == 1
-          unless on (firm) min by (firm) (enbanc_firm_silent) == 1
+          max by (firm, server) (label_replace(label_replace(enbanc_problem{kind="server"},
+          "firm", "$1", "name", "(.*)/.*"), "server", "$1", "name", ".*/(.*)"))
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.firm }}/{{ $labels.server }} has stopped serving."}
+
+      - alert: Misconfigured
+        expr: max(enbanc_problem{kind="other"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "There is no roster, or a node speaks another version of the protocol."}
 
       - alert: FirmSlow
         expr: >-

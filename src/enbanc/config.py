@@ -52,10 +52,13 @@ class Config(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return "".join(f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in values.items())
 
 
+UNNAMED = "gateway"
+
+
 class GatewayConfig(Config, frozen=True, kw_only=True):
     store: _Store
     identity: _Identity = ""
-    name: Annotated[str, _help("This gateway's name in logs.")] = "gateway"
+    name: Annotated[str, _help("A name of its own. Otherwise the status uses its certificate's.")] = UNNAMED
     listen: Annotated[str, _help("The host:port to serve HTTP on.", extra=_ADDRESS)] = "127.0.0.1:8400"
     max_k: Annotated[int, _help("The largest k that a session may ask for.", ge=1)] = 1024
     admission_wait_s: Annotated[float, _help("Seconds that a new session waits for a firm.", ge=0)] = 3.0

@@ -44,7 +44,7 @@ def coordinator(config: CoordinatorConfig) -> None:
         async with store:
             await Coordinator(name, config, credentials, store, drafters, second_drafters).run(stop)
 
-    serve(run)
+    serve(run, config.identity)
 
 
 def _folder(node: str, setting: str, path: str | None, pace: Pace, apart: bool) -> DrafterFolder | None:

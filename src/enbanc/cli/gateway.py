@@ -17,4 +17,4 @@ def gateway(config: GatewayConfig) -> None:
     if not config.identity:
         raise ConfigError("identity is missing; set it to the folder that `enbanc ca issue gateway` makes")
     log.configure(config.name)
-    serve(lambda stop: run(config, stop))
+    serve(lambda stop: run(config, stop), config.identity)

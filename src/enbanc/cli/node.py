@@ -1,6 +1,7 @@
 """What the commands that run one node share."""
 
 import asyncio
+import contextlib
 import functools
 import inspect
 import os
@@ -16,8 +17,10 @@ import typer
 import uvloop
 
 from enbanc import config
+from enbanc.wire.identity.credentials import TRUST
 
 _Config = TypeVar("_Config", bound=config.Config)
+_LOOK_S = 1.0
 _LAST_S = 5.0
 """How long a process that has wound down waits for its threads."""
 
@@ -60,7 +63,7 @@ def reconfigurable(
     return decorate
 
 
-def serve(node: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
+def serve(node: Callable[[asyncio.Event], Coroutine[Any, Any, None]], identity: str = "") -> None:
     """Run a node. SIGTERM or Ctrl-C sets the event that it is given, and it then winds down."""
 
     async def main() -> None:
@@ -68,16 +71,30 @@ def serve(node: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         status = 1
+        watching = asyncio.create_task(_heed_new_authority(Path(identity, TRUST), stop)) if identity else None
         try:
             await node(stop)
             status = 0
         finally:
+            if watching:
+                watching.cancel()
             if stop.is_set():
                 deadline = threading.Timer(_LAST_S, _abandon_threads, [status])
                 deadline.daemon = True
                 deadline.start()
 
     uvloop.run(main())
+
+
+async def _heed_new_authority(root: Path, stop: asyncio.Event) -> None:
+    """Every connection and TLS context trusts the root that the node started with, so it must start again."""
+    seen = set[bytes]()
+    while len(seen - {b""}) < 2:
+        with contextlib.suppress(OSError):
+            seen.add(root.read_bytes())  # noqa: ASYNC240
+        await asyncio.sleep(_LOOK_S)
+    structlog.get_logger().warning("stopping, since its identity is now another authority's: start it again")
+    stop.set()
 
 
 def _abandon_threads(status: int) -> None:

@@ -12,6 +12,7 @@ from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
 _STRANDED_S = 1.0
+_MUTE_S = 3.0
 _MISSED_S = 600.0
 """For how long a gateway that fell silent, and never hung up, is remembered."""
 
@@ -35,6 +36,10 @@ class Audience:
         """Each one's name, when it was last heard, and whether it is fully busy."""
         missed = [(name, at, False) for name, at in self.missed.items() if now - at < _MISSED_S]
         return missed + [(x.beat.gateway, x.heard_at, x.beat.busy) for x in self.followers if x.beat]
+
+    @property
+    def heard(self) -> list[str]:
+        return sorted({each.beat.gateway for each in self.followers if each.beat and each.quiet_s < _MUTE_S})
 
     @property
     def stranded(self) -> list[str]:

@@ -39,6 +39,8 @@ class Intake:
         sessions: OwnedSessions,
         on_work: Callable[[], None],
     ) -> None:
+        self.drained: set[str] = set()
+        """The rosters on which no session waits or can start. An audit may still hold a panel for one."""
         self._name = name
         self._config = config
         self._store = store
@@ -118,6 +120,7 @@ class Intake:
         """
         records = await self._store.rosters.all()
         self._links.current = next((record.id for record in records if record.current), "")
+        self.drained = {record.id for record in records if not (record.current or record.open_sessions)}
         # A roster is named by its content, so one that was altered in the store is never put to use.
         needed = {
             record.id: record.roster

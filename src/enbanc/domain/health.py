@@ -83,10 +83,21 @@ class Slow(msgspec.Struct, frozen=True):
     """Sentences that name it, and give the evidence."""
 
 
+class Concern(msgspec.Struct, frozen=True):
+    """A problem, as the metrics and alerts tell it from others."""
+
+    kind: Literal["damage", "store", "node", "firm", "server", "sessions", "certificate", "other"]
+    name: str
+    """Of the gateway or coordinator, the firm, the server or the certificate's holder."""
+    sentence: str
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     roster: str | None
     problems: list[str]
     """What needs the operator, the worst first. Empty when all is well."""
+    concerns: list[Concern] = []
+    """The same, once for each part that a problem names."""
     window_s: float
     """The time that `recent` and each firm's figures cover."""
     pace: Pace | None = None

@@ -150,6 +150,8 @@ class Status(msgspec.Struct, tag=2):
     rosters: dict[str, int] = {}
     """How many of its sessions each roster has. One is left out if it says nothing about the firms: none is
     silent, and no session is being written. It has 0 if only other rosters' sessions await its firm."""
+    gateways: list[str] = []
+    """Those that it hears."""
     stranded: list[str] = []
     """The gateways that say they cannot reach the store."""
     other_versions: dict[str, int] = {}

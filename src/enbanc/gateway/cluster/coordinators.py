@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from typing import NoReturn
 
-from enbanc.config import GatewayConfig
+from enbanc.config import UNNAMED, GatewayConfig
 from enbanc.domain.request import RequestError
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session
@@ -27,6 +27,7 @@ from enbanc.wire.spans import Affinity
 from enbanc.wire.ticks import nap
 
 _POLL_S = 0.25
+_UNHEARD_BEATS, _QUIET_S = 8, 1.0
 _RESTART_S = 10.0
 """How long a new session waits for any coordinator at all. A restart takes less."""
 
@@ -37,9 +38,13 @@ class Coordinators:
         self.bunching = Bunching(hub.on_commits)
         self.latencies = Latencies()
         self.feeds = Feeds(self._on_commits, self._on_status, hub.check_all, credentials)
-        self.isolation = Isolation(config.name, store, self.feeds, hub.wake_all)
+        self.name = credentials.identity.name if credentials and config.name == UNNAMED else config.name
+        """By which the other nodes know this gateway, and miss it."""
+        self.isolation = Isolation(self.name, store, self.feeds, hub.wake_all)
         self.affinities = Affinities(store, catalog)
-        self._name = config.name
+        self._beats: dict[str, int] = {}
+        self._unheard_beats = 0
+        """How often the store has shown a coordinator's heartbeat since we last heard one ourselves."""
         self._store = store
         self._catalog = catalog
         self._hub = hub
@@ -52,6 +57,10 @@ class Coordinators:
     @property
     def isolated(self) -> bool:
         return bool(self.isolation.cause)
+
+    @property
+    def out_of_reach(self) -> bool:
+        return self._unheard_beats >= _UNHEARD_BEATS
 
     @property
     def able(self) -> int:
@@ -100,7 +109,9 @@ class Coordinators:
         try:
             while True:
                 with contextlib.suppress(StoreError, ApiError):
-                    self.feeds.follow(found.address for found in await self._store.registry.coordinators())
+                    listed = await self._store.registry.coordinators()
+                    self.feeds.follow(found.address for found in listed)
+                    self._count_beats({found.name: found.beats for found in listed})
                     self.isolation.heard()
                     self._roster = (await self._catalog.current()).id
                     self._caps = (await Standings(self._store).read()).caps
@@ -108,10 +119,16 @@ class Coordinators:
         finally:
             await self.feeds.close()
 
+    def _count_beats(self, beats: dict[str, int]) -> None:
+        self._unheard_beats += any(count != self._beats.get(name, count) for name, count in beats.items())
+        self._beats = beats
+        if not beats or any(feed.quiet_s < _QUIET_S for feed in self.feeds.live):
+            self._unheard_beats = 0
+
     async def beat(self) -> NoReturn:
         while True:
             late_s, saturated = await nap(BEAT_S)
-            self.feeds.tell_all(Beat(self._name, saturated or late_s > BEAT_S / 2))
+            self.feeds.tell_all(Beat(self.name, saturated or late_s > BEAT_S / 2))
             self.isolation.beat()
             self.feeds.tell_spenders()
 

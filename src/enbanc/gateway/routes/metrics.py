@@ -8,6 +8,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, Pro
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from enbanc.domain.health import Concern
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.limits.shares import Shares
 from enbanc.gateway.queue.admission import Admission
@@ -53,6 +54,8 @@ class Metrics(Collector):
     ) -> None:
         self.expiries: dict[str, Callable[[], float]] = {}
         """When each of this gateway's own certificates expires."""
+        self.concerns: list[Concern] = []
+        """The status's, which each scrape sets first."""
         self._admission = admission
         self._shares = shares
         self._hub = hub
@@ -90,7 +93,7 @@ class Metrics(Collector):
         )
         yield GaugeMetricFamily("enbanc_coordinators", "Coordinators that this gateway hears.", len(statuses))
         yield from _coordinators(statuses)
-        yield from _firms(statuses)
+        yield from _concerns(self.concerns, statuses)
         yield from _servers(statuses)
         yield from _caches(statuses)
         yield from self._latencies.collect()
@@ -140,17 +143,22 @@ def _store(watch: StoreWatch) -> Iterator[Metric]:
         if node and node.offsite and node.offsite.shipping:
             behind.add_metric([name], node.offsite.behind_s)
     yield from (up, primary, flush, behind)
-    yield GaugeMetricFamily("enbanc_store_problems", "Those that the status names.", len(watch.problems()))
-
-
-def _firms(statuses: list[Status]) -> Iterator[Metric]:
-    lacked = [{firm for firms in status.silent.values() for firm in firms} for status in statuses]
-    connected = {server.firm for status in statuses for server in status.servers}
-    silent = GaugeMetricFamily(
-        "enbanc_firm_silent", "Whether no coordinator hears the firm.", labels=["firm"]
+    yield GaugeMetricFamily(
+        "enbanc_store_problems", "Those of its nodes and archives.", len(watch.problems())
     )
-    for firm in sorted(connected.union(*lacked)):
-        silent.add_metric([firm], all(firm in firms for firms in lacked))
+
+
+def _concerns(concerns: list[Concern], statuses: list[Status]) -> Iterator[Metric]:
+    problem = GaugeMetricFamily(
+        "enbanc_problem", "1 for each that the status names.", labels=["kind", "name"]
+    )
+    for labels in (named := sorted({(each.kind, each.name) for each in concerns})):
+        problem.add_metric(labels, 1)
+    yield problem
+    awaited = {name for kind, name in named if kind == "firm"}
+    silent = GaugeMetricFamily("enbanc_firm_silent", "Whether sessions wait for the firm.", labels=["firm"])
+    for firm in sorted(awaited.union(server.firm for status in statuses for server in status.servers)):
+        silent.add_metric([firm], firm in awaited)
     yield silent
 
 

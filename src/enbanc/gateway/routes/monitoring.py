@@ -5,8 +5,11 @@ from aiohttp import web
 from prometheus_client import Metric, generate_latest
 from prometheus_client.registry import Collector
 
+from enbanc.domain.health import Concern
 from enbanc.gateway.context import GATEWAY, caller
 from enbanc.gateway.http.replies import ApiError, reply
+from enbanc.gateway.status.assessment import assess
+from enbanc.store import Damaged
 
 routes = web.RouteTableDef()
 
@@ -46,6 +49,8 @@ async def health(request: web.Request) -> web.Response:
     coordinators = request.app[GATEWAY].coordinators
     if coordinators.isolated:
         raise coordinators.isolation.refusal()
+    if coordinators.out_of_reach:
+        raise ApiError(503, "isolated", f"{coordinators.name} reaches no coordinator, although some run")
     return reply(Health(coordinators.able > 0, coordinators.able))
 
 
@@ -63,7 +68,13 @@ async def ready(request: web.Request) -> web.Response:
 
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
-    user, registry = await caller(request), request.app[GATEWAY].metrics.registry
+    user, gateway = await caller(request), request.app[GATEWAY]
+    try:
+        gateway.metrics.concerns = (await assess(gateway)).concerns
+    except Damaged as error:
+        gateway.damage.note(error)
+        gateway.metrics.concerns = [Concern("damage", "", str(error))]
+    registry = gateway.metrics.registry
     trusted = user.admin or user.firm == _OPERATOR
     text = generate_latest(registry if trusted else _ForAnyKey(registry))
     return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})

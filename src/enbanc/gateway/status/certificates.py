@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
+from enbanc.domain.health import Concern
 from enbanc.store import Store
 
 _DOCUMENT = "expiring"
@@ -16,10 +17,11 @@ _Notes = dict[str, tuple[float, float]]
 """By name, when a certificate expires, and when that was noted."""
 
 
-def warnings(expiries: Iterable[tuple[str, float | None]], now: float) -> Iterator[str]:
+def warnings(expiries: Iterable[tuple[str, float | None]], now: float) -> Iterator[Concern]:
     for name, expires_at in expiries:
         if expires_at and expires_at - now < _WARNING_S:
-            yield f"The certificate of {name} expires in {max(0, expires_at - now) / _DAY_S:.1f} days."
+            days = max(0, expires_at - now) / _DAY_S
+            yield Concern("certificate", name, f"The certificate of {name} expires in {days:.1f} days.")
 
 
 async def of_gateways(store: Store, own: Mapping[str, float], now: float) -> dict[str, float]:

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
-from enbanc.domain.health import Coordinator, Firm, FirmState, Report, Server
+from enbanc.domain.health import Concern, Coordinator, Firm, FirmState, Report, Server
 from enbanc.domain.roster import Roster
 from enbanc.gateway.status.certificates import warnings
 from enbanc.gateway.status.gauges import Gauges
@@ -25,6 +25,7 @@ def report(
     gauges: Gauges,
     now: float,
     silent: Collection[str],
+    others: Sequence[Concern] = (),
 ) -> Report:
     """`silent` has the firms for which this gateway pauses and refuses the roster's sessions."""
     recent = merge(intervals[-_RECENT:])
@@ -43,9 +44,11 @@ def report(
         )
         for status in sorted(statuses, key=lambda status: status.coordinator)
     ]
+    concerns = [*others, *_concerns(roster, statuses, firms, now)]
     return Report(
         roster=roster.id if roster else None,
-        problems=list(_problems(roster, statuses, firms, now)),
+        problems=list(dict.fromkeys(each.sentence for each in concerns)),
+        concerns=concerns,
         window_s=recent.seconds,
         recent=msgspec.structs.replace(recent.point(), at=now, **gauges._asdict()),
         history=[interval.point() for interval in intervals],
@@ -54,13 +57,14 @@ def report(
     )
 
 
-def other_versions(coordinators: dict[str, int], statuses: Sequence[Status]) -> Iterator[str]:
+def other_versions(coordinators: dict[str, int], statuses: Sequence[Status]) -> Iterator[Concern]:
     """A line for each other version of the protocol. This gateway itself has met those `coordinators`."""
     heard = {*coordinators.items(), *(peer for status in statuses for peer in status.other_versions.items())}
     for version in sorted({version for _, version in heard}):
         names = ", ".join(sorted(name for name, theirs in heard if theirs == version))
         advice = "Upgrade them." if version < VERSION else "Upgrade the other nodes."
-        yield f"Refused for speaking version {version} of the protocol, not {VERSION}: {names}. {advice}"
+        refused = f"Refused for speaking version {version} of the protocol, not {VERSION}: {names}."
+        yield Concern("other", "", f"{refused} {advice}")
 
 
 def _firm(
@@ -88,7 +92,7 @@ def _firm(
         state = "silent"
     elif name not in weights and not any(server.coordinators for server in servers):
         state = "unseated"
-    elif any(lacking) or not servers or any(server.state != "serving" for server in servers):
+    elif any(lacking) or not servers or any(not _is_whole(server, statuses) for server in servers):
         state = "degraded"
     return Firm(
         name=name,
@@ -101,6 +105,10 @@ def _firm(
         expires_at=min((link.expires_at for link in links if link.expires_at), default=None),
         latency_history=[interval.latency_ms(name) for interval in intervals],
     )
+
+
+def _is_whole(server: Server, statuses: Sequence[Status]) -> bool:
+    return server.state == "serving" and server.coordinators >= len(statuses)
 
 
 def _lacked(status: Status, roster: Roster | None) -> set[str]:
@@ -124,37 +132,42 @@ def _server(number: int, links: list[ServerStatus]) -> Server:
     )
 
 
-def _problems(
+def _concerns(
     roster: Roster | None, statuses: Sequence[Status], firms: list[Firm], now: float
-) -> Iterator[str]:
+) -> Iterator[Concern]:
     if roster is None:
-        yield "There is no current roster, so no session can start."
+        yield Concern("other", "", "There is no current roster, so no session can start.")
     if not statuses:
-        yield "This gateway hears no coordinator, so nothing is being written."
+        yield Concern("sessions", "", "This gateway hears no coordinator, so nothing is being written.")
         return
-    if silent := [firm.name for firm in firms if firm.state == "silent" and firm.share is not None]:
-        yield f"No answer from {', '.join(silent)}. Sessions are paused, and new ones are refused."
+    silent = [firm.name for firm in firms if firm.state == "silent" and firm.share is not None]
+    sentence = f"No answer from {', '.join(silent)}. Sessions are paused, and new ones are refused."
+    yield from (Concern("firm", name, sentence) for name in silent)
     for status in statuses:
-        if lacking := _lacked(status, roster).difference(silent):
-            yield f"{status.coordinator} gets no answer from {', '.join(sorted(lacking))}, though others do."
+        name = status.coordinator
+        if lacking := ", ".join(sorted(_lacked(status, roster).difference(silent))):
+            yield Concern("node", name, f"{name} gets no answer from {lacking}, though others do.")
         elif not status.fit and not silent:
-            yield f"{status.coordinator} takes no sessions: it lacks the store, a firm or processor time."
+            sentence = f"{name} takes no sessions: it lacks the store, a firm or processor time."
+            yield Concern("node", name, sentence)
     for earlier in sorted({name for status in statuses for name in status.silent} - {roster and roster.id}):
-        if absent := {firm for status in statuses for firm in status.silent.get(earlier, ())}.difference(
-            silent
-        ):
-            yield (
-                f"Sessions of the earlier roster {earlier} wait for {', '.join(sorted(absent))}. "
-                f"New sessions do not. To end the wait: enbanc rosters retire {earlier}"
-            )
-    if disputed := {firm for status in statuses for blamed in status.paused.values() for firm in blamed}:
-        yield f"Some sessions are paused on account of {', '.join(sorted(disputed))}."
+        absent = sorted({firm for status in statuses for firm in status.silent.get(earlier, ())} - {*silent})
+        sentence = (
+            f"Sessions of the earlier roster {earlier} wait for {', '.join(absent)}. "
+            f"New sessions do not. To end the wait: enbanc rosters retire {earlier}"
+        )
+        yield from (Concern("firm", name, sentence) for name in absent)
+    if blamed := {firm for status in statuses for names in status.paused.values() for firm in names}:
+        yield Concern("sessions", "", f"Some sessions are paused on account of {', '.join(sorted(blamed))}.")
     for firm in firms:
-        for server in firm.servers:
-            if server.state == "refused" and firm.share is not None:
-                yield f"{firm.name}/{server.number} is refused: {server.detail}"
-            elif server.state == "silent" and firm.state == "degraded" and firm.share is not None:
-                name = f"{firm.name}/{server.number}"
-                yield f"{name} is silent. If it is gone for good: enbanc status --forget {name}"
+        for server in firm.servers if firm.share is not None else ():
+            name, reached = f"{firm.name}/{server.number}", f"{server.coordinators} of {len(statuses)}"
+            if server.state == "refused":
+                yield Concern("server", name, f"{name} is refused: {server.detail}")
+            elif firm.state == "degraded" and server.state == "silent":
+                sentence = f"{name} is silent. If it is gone for good: enbanc status --forget {name}"
+                yield Concern("server", name, sentence)
+            elif firm.state == "degraded" and len(firm.servers) > 1 and not _is_whole(server, statuses):
+                yield Concern("server", name, f"{name} reaches only {reached} coordinators.")
     expiries = [(firm.name, firm.expires_at) for firm in firms]
     yield from warnings([*expiries, *((each.coordinator, each.expires_at) for each in statuses)], now)

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from enbanc.chores import persist
 from enbanc.gateway.cluster.damage import problem
-from enbanc.gateway.context import GATEWAY, Gateway, require_admin, whole_number
+from enbanc.gateway.context import GATEWAY, require_admin, whole_number
 from enbanc.gateway.http.replies import ApiError, reply
 from enbanc.gateway.routes.views import Deleted
-from enbanc.gateway.status import certificates, pace, servers
+from enbanc.gateway.status import pace, servers
+from enbanc.gateway.status.assessment import assess, noted
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
-from enbanc.gateway.status.report import other_versions, report
 from enbanc.store import Damaged, StoreError, Unavailable
 from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
@@ -42,34 +42,16 @@ async def status(request: web.Request) -> web.Response:
     try:
         async with asyncio.timeout(_STORE_WAIT_S):
             await require_admin(request)
-            statuses = gateway.coordinators.feeds.statuses
-            roster, (expected, missed, expiries), damage = await asyncio.gather(
-                gateway.store.rosters.current(), _noted(gateway, statuses), gateway.damage.problems()
-            )
+            found = await assess(gateway, list(request.app[_READINGS].intervals))
     except Damaged as error:
         gateway.damage.note(error)
         raise ApiError(503, "store_damaged", problem([str(error)]), retry_after=60) from None
     except (TimeoutError, Unavailable):
         causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
         raise ApiError(503, "store_unavailable", causes, retry_after=5) from None
-    gauges = Gauges.of(statuses, gateway.admission.gate)
-    silent = gateway.coordinators.feeds.silent.get(roster.id, []) if roster else []
-    found = report(
-        roster, statuses, expected, list(request.app[_READINGS].intervals), gauges, time.time(), silent
-    )
-    recent, seated = (
-        pace.Recent([*request.app[_MOMENTS], gateway.coordinators.feeds.statuses]),
-        roster.firms if roster else [],
-    )
-    found = replace(found, pace=pace.pace(recent, seated), slow=list(pace.slow_parts(recent, seated)))
-    stranded = sorted({name for each in statuses for name in each.stranded})
-    problems = [f"{name} cannot reach the store, and sends its clients elsewhere." for name in stranded]
-    problems += [
-        f"{name} is not heard. If it is gone for good: enbanc status --forget {name}" for name in missed
-    ]
-    problems += certificates.warnings(expiries.items(), time.time())
-    problems += other_versions(gateway.coordinators.feeds.other_versions.recent, statuses)
-    return reply(replace(found, problems=damage + problems + watch.problems() + found.problems))
+    recent = pace.Recent([*request.app[_MOMENTS], gateway.coordinators.feeds.statuses])
+    seated = [firm.name for firm in found.firms if firm.share is not None]
+    return reply(replace(found, pace=pace.pace(recent, seated), slow=list(pace.slow_parts(recent, seated))))
 
 
 @routes.delete("/v1/admin/servers/{firm}/{number}")
@@ -90,18 +72,6 @@ async def trust(request: web.Request) -> web.Response:
         raise ApiError(404, "server_not_found", "no such server is in dispute", "firm")
     await standings.settle(server)
     return reply(Deleted(str(server)))
-
-
-async def _noted(
-    gateway: Gateway, statuses: list[Status]
-) -> tuple[servers.Servers, list[str], dict[str, float]]:
-    """What the store remembers for the report, once it has been told what is new."""
-    own = {name: expiry() for name, expiry in gateway.metrics.expiries.items()}
-    return await asyncio.gather(
-        servers.expected(gateway.store, statuses),
-        servers.missed_coordinators(gateway.store, statuses),
-        certificates.of_gateways(gateway.store, own, time.time()),
-    )
 
 
 async def recording(app: web.Application) -> AsyncIterator[None]:
@@ -127,7 +97,7 @@ async def recording(app: web.Application) -> AsyncIterator[None]:
         while True:
             await asyncio.sleep(_NOTE_SERVERS_S)
             with contextlib.suppress(StoreError):
-                await _noted(app[GATEWAY], app[GATEWAY].coordinators.feeds.statuses)
+                await noted(app[GATEWAY], app[GATEWAY].coordinators.feeds.statuses)
 
     async def note_grants() -> NoReturn:
         """Ours, and those of the store's nodes, which cannot write for themselves."""

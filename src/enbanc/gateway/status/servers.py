@@ -1,4 +1,4 @@
-"""Which servers and coordinators ought to be connected. A status tells only of those that are.
+"""Which servers, coordinators and gateways ought to be there. A status tells only of those that are.
 
 The list is in the store, so that a lost server is still missed after every node has restarted.
 """
@@ -7,11 +7,12 @@ from collections.abc import Sequence
 
 import msgspec
 
+from enbanc.domain.health import Concern
 from enbanc.store import Store
 from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
-_SERVERS, _COORDINATORS = "servers", "served coordinators"
+_SERVERS, _NODES = "servers", "served coordinators"
 Servers = set[tuple[str, int]]
 """Each server's firm and number."""
 
@@ -22,10 +23,18 @@ async def expected(store: Store, statuses: Sequence[Status]) -> Servers:
     return await _note(store, _SERVERS, serving)
 
 
-async def missed_coordinators(store: Store, statuses: Sequence[Status]) -> list[str]:
-    """Those that were heard before and are not now. Each is listed as if it were a firm's server 0."""
-    heard = {(status.coordinator, 0) for status in statuses}
-    return sorted(name for name, _ in await _note(store, _COORDINATORS, heard) - heard)
+async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> list[Concern]:
+    """Each coordinator and gateway that was ever heard is listed, as if it were a firm's server 0."""
+    gateways = {name for status in statuses for name in status.gateways}
+    heard = {(name, 0) for name in gateways.union(status.coordinator for status in statuses)}
+    found = [
+        Concern("node", name, f"{name} is not heard. If it is gone for good: enbanc status --forget {name}")
+        for name, _ in sorted(await _note(store, _NODES, heard) - heard - {(own, 0)})
+    ]
+    for name in sorted(gateways - {own}):
+        if deaf := sorted(status.coordinator for status in statuses if name not in status.gateways):
+            found.append(Concern("node", name, f"{name} does not reach {', '.join(deaf)}."))
+    return found
 
 
 async def forget(store: Store, firm: str, number: int) -> bool:
@@ -33,7 +42,7 @@ async def forget(store: Store, firm: str, number: int) -> bool:
     standings, server = Standings(store), ServerId(firm, number)
     found = server in (await standings.read()).caps
     await standings.forget_cap(server)
-    for document in (_SERVERS, _COORDINATORS):
+    for document in (_SERVERS, _NODES):
         if server in (known := await _load(store, document)):
             await _save(store, document, known - {server})
             found = True

@@ -1,0 +1,45 @@
+"""The one comparison of what is expected with what is there. The status, metrics and alerts all show it."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+from enbanc.domain.health import Concern, Report
+from enbanc.gateway.context import Gateway
+from enbanc.gateway.status import certificates, servers
+from enbanc.gateway.status.gauges import Gauges
+from enbanc.gateway.status.readings import Interval
+from enbanc.gateway.status.report import other_versions, report
+from enbanc.wire.feed import Status
+
+
+async def assess(gateway: Gateway, intervals: Sequence[Interval] = ()) -> Report:
+    feeds = gateway.coordinators.feeds
+    statuses = feeds.statuses
+    roster, (expected, missed, expiries), damage = await asyncio.gather(
+        gateway.store.rosters.current(), noted(gateway, statuses), gateway.damage.problems()
+    )
+    found = [Concern("damage", "", sentence) for sentence in damage]
+    for name in sorted({name for each in statuses for name in each.stranded}):
+        found.append(
+            Concern("node", name, f"{name} cannot reach the store, and sends its clients elsewhere.")
+        )
+    found += missed
+    found += certificates.warnings(expiries.items(), time.time())
+    found += other_versions(feeds.other_versions.recent, statuses)
+    found += [Concern("store", "", sentence) for sentence in gateway.store_watch.problems()]
+    gauges = Gauges.of(statuses, gateway.admission.gate)
+    silent = feeds.silent.get(roster.id, []) if roster else []
+    return report(roster, statuses, expected, intervals, gauges, time.time(), silent, found)
+
+
+async def noted(
+    gateway: Gateway, statuses: list[Status]
+) -> tuple[servers.Servers, list[Concern], dict[str, float]]:
+    """What the store remembers for the report, once it has been told what is new."""
+    own = {name: expiry() for name, expiry in gateway.metrics.expiries.items()}
+    return await asyncio.gather(
+        servers.expected(gateway.store, statuses),
+        servers.missed_nodes(gateway.store, statuses, gateway.coordinators.name),
+        certificates.of_gateways(gateway.store, own, time.time()),
+    )
