@@ -1,5 +1,6 @@
 """What the status says of a real cluster."""
 
+import re
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from enbanc.client import Client
-from enbanc.lab.cluster import Cluster
+from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import plain
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import TRUST, Role
@@ -72,3 +73,26 @@ def test_every_node_starts_again_under_a_new_authority(cluster: Cluster) -> None
     for file in cluster.directory.rglob(TRUST):
         file.write_bytes(root)
     until(lambda: before.isdisjoint(cluster.manifest.process(name).pid for name in names))
+
+
+def firm_total(cluster: Cluster, metric: str) -> float:
+    text = fetch(f"{cluster.url}/metrics", cluster.manifest.admin_key).decode()
+    return sum(map(float, re.findall(rf'^enbanc_server_{metric}_total{{.*"firm-00".*}} (.*)', text, re.M)))
+
+
+def test_a_links_totals_outlast_a_roster_and_include_a_wait_that_never_ends(cluster: Cluster) -> None:
+    client = Client(cluster.url, cluster.manifest.user_key)
+    client.generate("The Tenant", max_tokens=300)
+    until(lambda: firm_total(cluster, "answers") > 9)
+    before = firm_total(cluster, "answers")
+    enbanc(cluster, "rosters", "weigh", "firm-01=2")
+    until(lambda: "roster drained" in (cluster.directory / "logs" / "coordinator-0.log").read_text())
+    client.generate("The Tenant", max_tokens=2)
+    until(lambda: firm_total(cluster, "answers") > before)
+
+    waited_s, stalls = firm_total(cluster, "wait_seconds"), firm_total(cluster, "stalls")
+    cluster.cut(0)
+    client.call("POST", "/v1/sessions", dict, {"prompt": "The Tenant"})
+    until(
+        lambda: firm_total(cluster, "wait_seconds") > waited_s + 1 and firm_total(cluster, "stalls") > stalls
+    )

@@ -276,6 +276,7 @@ class Coordinator:
         panels = self._links.panels
         well_at = servers_well_at(panels.values())
         calls = {roster: panel.roll_call(now, well_at) for roster, panel in panels.items()}
+        calls = {roster: call for roster, call in calls.items() if roster not in self._intake.drained}
         silent = {roster: firms for roster, (_, firms) in calls.items()}
         counters = Counter(self._sessions.counters)
         counters.update(self._links.counters())
@@ -300,6 +301,7 @@ class Coordinator:
             fit=self._membership.fit,
             lag_s=self._membership.lag_s,
             moved=dict(self._membership.moved),
+            gateways=self._audience.heard,
             stranded=self._audience.stranded,
             other_versions=self._links.other_versions.recent | self._audience.other_versions.recent,
             expires_at=self._credentials.identity.expires_at,

@@ -159,6 +159,8 @@ class ServerReport(msgspec.Struct, tag=2):
     """Whether its next report comes `REST_S` later than usual. Neither end need say anything meanwhile."""
     twin_faults: dict[Twin, LinkFault] = {}
     """What is wrong now with its links to its twins."""
+    hung: bool = False
+    """Whether its pass is overdue. A coordinator that has asked it nothing could not tell."""
 
 
 class Serve(msgspec.Struct, tag=3):

@@ -15,6 +15,7 @@ from enbanc.coordinator.firms.delays import with_sample
 from enbanc.coordinator.firms.directory import Directory
 from enbanc.coordinator.firms.panel import Line, Panel
 from enbanc.coordinator.firms.trust import Trust
+from enbanc.coordinator.firms.waits import Waits
 from enbanc.coordinator.placement.carrier import Carrier, link_window
 from enbanc.coordinator.prefix_cache.publisher import Publisher
 from enbanc.coordinator.verify.events import Evidence
@@ -211,6 +212,8 @@ class Downlink(Channel[FromWorker]):
         self._answered: tuple[Panel, int] | None = None
         """The seat of its latest answer, if one has come since its last report."""
         self._lanes: dict[int, tuple[Panel, int]] = {}
+        self._past_waits = Waits()
+        """Of the seats that it has left."""
         self._next_lane = LANES[0]
         self._objection = ""
         self._compared: dict[_Claim, bool] = {}
@@ -344,6 +347,7 @@ class Downlink(Channel[FromWorker]):
         for lane, (panel, seat) in list(self._lanes.items()):
             if disputed or panel not in links.panels.values() or isinstance(panel.match(hello), str):
                 del self._lanes[lane], self._carriers[lane], self.publishers[lane]
+                self._past_waits.absorb(panel.seats[seat].waits)
                 panel.unseat(seat)
                 self.send(Release(lane))
         seated, objections = {panel for panel, _ in self._lanes.values()}, []
@@ -380,7 +384,7 @@ class Downlink(Channel[FromWorker]):
         if not self._lanes:
             return "refused"
         well_at = min([panel.well_at(seat) for panel, seat in self._lanes.values()])
-        return "serving" if time.monotonic() - well_at < SILENCE_S else "silent"
+        return "serving" if time.monotonic() - well_at < SILENCE_S and not self._report.hung else "silent"
 
     @property
     def rests(self) -> bool:
@@ -389,7 +393,9 @@ class Downlink(Channel[FromWorker]):
     def status(self, *, with_offers: bool = True) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
-        waits = [panel.seats[seat].waits for panel, seat in self._lanes.values()]
+        waits = [self._past_waits, *(panel.seats[seat].waits for panel, seat in self._lanes.values())]
+        for wait in waits:
+            wait.note_stall(time.monotonic())
         shown = with_offers and (hello.firm, hello.server) not in self._links.disputed
         offers = [offer for offer in hello.offers if shown and self._is_usable(offer)]
         return ServerStatus(
@@ -431,7 +437,10 @@ class Downlink(Channel[FromWorker]):
         return self._links.probes.get(claim := self._claim(offer), self._compared.get(claim, False))
 
     def _cover(self) -> Cover:
-        covers = [panel.cover(seat, self.heard_at) for panel, seat in self._lanes.values()]
+        assert self.hello is not None
+        servers = self._links.servers.items()
+        hung = [number for (firm, number), each in servers if firm == self.hello.firm and each._report.hung]
+        covers = [panel.cover(seat, self.heard_at, hung) for panel, seat in self._lanes.values()]
         return max(covers, key=get_args(Cover).index) if covers else "covered"
 
     def _carry(self) -> None:

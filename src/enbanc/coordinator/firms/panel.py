@@ -174,10 +174,11 @@ class Panel:
         absent = self.unseated().union(silent)
         return [firm for firm in self.firms if firm in absent], silent
 
-    def cover(self, link: int, now: float) -> Cover:
+    def cover(self, link: int, now: float, hung: Iterable[int]) -> Cover:
+        """`hung` has the numbers of the firm's servers that say so themselves."""
         twins = {each: seat for each, seat in self.seats.items() if seat.firm == self.seats[link].firm}
         silent = [seat.number for each, seat in twins.items() if now - self.well_at(each) >= SILENCE_S]
-        return self.engine.cover(link, silent)
+        return self.engine.cover(link, [*silent, *hung])
 
     def standing(self) -> Counter[str]:
         return Counter(dict(zip(self.firms, self.engine.owed_for(STANDING_S).sum(0).tolist(), strict=True)))

@@ -37,7 +37,7 @@ class Interval:
 
     def latency_ms(self, firm: str) -> float | None:
         counts = self.firms.get(firm, Counter())
-        latency = _ratio(1000 * counts["waited_s"], counts["answers"])
+        latency = _ratio(1000 * counts["waited_s"], counts["answers"] or counts["waited_s"] > 0)
         return None if latency is None else round(latency, 1)
 
 
