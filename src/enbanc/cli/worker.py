@@ -151,7 +151,7 @@ def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], Worker
         _heed_only_own_signals(stop)
         await server.run(stop)
 
-    serve(run)
+    serve(run, settings.identity)
 
 
 def _heed_only_own_signals(stop: asyncio.Event) -> None:

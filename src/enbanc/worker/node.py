@@ -27,6 +27,7 @@ from enbanc.wire import link
 from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.evaluation import Evaluate, Evaluated
+from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.frames import frame
 from enbanc.wire.hearing import Summons
 from enbanc.wire.identity.credentials import Credentials, Role
@@ -338,6 +339,7 @@ class Worker:
         self._report.alarms, self._report.false_alarms = self.twins.alarms, self.twins.false_alarms
         self._report.twin_faults = self.twins.faults()
         self._report.in_long_pass = time.monotonic() < self._long_pass_until
+        self._report.hung = 0 < self._long_pass_until < time.monotonic() - SILENCE_S
         for uplink in self._uplinks():
             uplink.report(self._report, self._pacer.shortest_s)
 
