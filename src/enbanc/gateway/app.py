@@ -21,6 +21,7 @@ from enbanc.gateway.http.replies import (
 )
 from enbanc.gateway.limits import bounds
 from enbanc.gateway.masking import always
+from enbanc.gateway.openai import padding
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
 from enbanc.gateway.routes import admin, evaluations, keys, monitoring, native, precedents, rosters, timings
@@ -38,7 +39,7 @@ _CUT_SHORT = web.RequestKey("cut short", bool)
 
 def build(gateway: Gateway) -> web.Application:
     app = web.Application(
-        middlewares=[bounds.share, _count, _own_up, _explain, _outwait_store, _turn_away],
+        middlewares=[bounds.share, _count, padding.conclude, _own_up, _explain, _outwait_store, _turn_away],
         handler_args={"max_line_size": _LONGEST_URL},
     )
     app[GATEWAY] = gateway

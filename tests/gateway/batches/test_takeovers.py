@@ -13,6 +13,7 @@ from enbanc.gateway.batches import run
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking.detector import Detector
 from enbanc.store.backup import backups
+from enbanc.store.integrity import checking
 from enbanc.store.tables import accounts
 from enbanc.store.tables.batches import Batches
 from enbanc.store.tables.sessions import Sessions
@@ -103,6 +104,23 @@ async def test_lines_that_finish_between_two_gateways_outlast_their_input(desk: 
     desk = Desk(desk.rig)
     records = await desk.records((await desk.ended(batch)).output_file_id)
     assert [each["custom_id"] for each in records] == ["a", "b"]
+
+
+@on_both_databases
+async def test_one_write_keeps_each_prompts_names_and_stores_a_long_prompt_once(desk: Desk) -> None:
+    Detector.terms.side_effect = lambda _, text, *__: {x: "Party" for x in ("Quill", "Reed") if x in text}
+    store, prompts = desk.rig.store, ["Quill shall", "".join(f"{n}. Reed pays. " for n in range(800)).strip()]
+    await desk.submit([line("a", prompt=prompts, n=2, matter="Loft", mask=True)])
+    ids = await desk.open_sessions(4)
+    assert [each["id"] for each in (await desk.user.get("/v1/sessions"))["data"]] == ids[::-1]
+    assert len(await store.database.read("SELECT DISTINCT pack FROM chunks")) == 1
+    for name in ids[:3]:
+        await store.sessions.delete(name)
+    assert (await store.sessions.get(ids[3])).prompt_text == prompts[1]
+    Detector.terms.side_effect = lambda *_: {}
+    preview = await desk.user.call("POST", "/v1/masks", json={"prompt": "Quill and Reed", "matter": "Loft"})
+    assert preview["prompt"] == "[Party 1] and [Party 2]"
+    assert not await checking.losses(store.database)
 
 
 async def test_lines_that_an_earlier_version_started_go_on(desk: Desk) -> None:

@@ -56,11 +56,12 @@ async def list_files(request: web.Request) -> web.Response:
     if order not in ("asc", "desc"):
         raise RequestError("order must be asc or desc", "order")
     store, purpose = request.app[GATEWAY].store, query_text(request, "purpose")
-    files = (await store.files.of_user(user.id))[:: 1 if order == "desc" else -1]
+    files = sorted(await store.files.of_user(user.id), key=lambda each: each.rank, reverse=order == "asc")
     if after := query_text(request, "after"):
-        if after not in (ids := [each.id for each in files]):
+        last = next((x.rank for x in files if x.id == after), None) or await store.files.former_rank(after)
+        if last is None:
             raise _no_such("file", "after")
-        del files[: ids.index(after) + 1]
+        files = [each for each in files if (each.rank < last if order == "asc" else each.rank > last)]
     views = [shapes.file_view(each) for each in files if purpose in (None, each.purpose)]
     return reply(shapes.FileList(**_page(views, limit)))
 

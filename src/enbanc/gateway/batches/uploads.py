@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import re
 import time
+import warnings
 from collections.abc import Iterator
+from email.message import Message
+from email.utils import collapse_rfc2231_value
 from functools import partial
 
-from aiohttp import BodyPartReader, web
+from aiohttp import BadContentDispositionHeader, BadContentDispositionParam, BodyPartReader, web
 from aiohttp.http import HttpProcessingError
 
 from enbanc.domain.request import RequestError, convert
@@ -32,6 +35,9 @@ BLANK = b" \t\r\n\xef\xbb\xbf"
 """With the bytes of UTF-8's byte order mark."""
 _FILLED = re.compile(b"[^%b]" % BLANK)
 _NESTED = re.compile(r"expires_after\[(\w+)\]")
+
+for _quoting_a_files_name in BadContentDispositionHeader, BadContentDispositionParam:
+    warnings.filterwarnings("ignore", category=_quoting_a_files_name)
 
 
 class Cutter:
@@ -117,18 +123,21 @@ async def _read_form(request: web.Request, file: str, cutter: Cutter) -> NewFile
             for _ in range(_MOST_FIELDS):
                 if (field := await form.next()) is None:
                     break
-                if not isinstance(field, BodyPartReader) or not field.name or field.name in given:
+                if not isinstance(field, BodyPartReader):
                     raise ValueError
-                if field.name == "file":
-                    given["file"] = field.filename or "file"
+                name, filename = _names(field)
+                if not name or name in given:
+                    raise ValueError
+                if name == "file":
+                    given["file"] = filename or "file"
                     await _save(request, file, field, cutter, silence)
                     continue
                 value = await _short_text(field)
-                if nested := _NESTED.fullmatch(field.name):
+                if nested := _NESTED.fullmatch(name):
                     lifetime[nested[1]] = int(value) if value.isdecimal() else value
                     given["expires_after"] = lifetime
                 else:
-                    given[field.name] = value
+                    given[name] = value
                 if given.get("purpose", "batch") != "batch":
                     raise RequestError('the only purpose is "batch"', "purpose")
             else:
@@ -140,6 +149,13 @@ async def _read_form(request: web.Request, file: str, cutter: Cutter) -> NewFile
     except (ValueError, RuntimeError, HttpProcessingError, web.RequestPayloadError):
         raise RequestError("the body is not a whole form with one file", "file") from None
     return convert(given, NewFile)
+
+
+def _names(field: BodyPartReader) -> tuple[str, str | None]:
+    """Its own, and its file's. aiohttp's parser fails on semicolons inside quotes."""
+    part, header = Message(), "Content-Disposition"
+    part[header] = field.headers.get(header, "")
+    return collapse_rfc2231_value(part.get_param("name", "", header)), part.get_filename()
 
 
 async def _short_text(field: BodyPartReader) -> str:

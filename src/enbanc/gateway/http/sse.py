@@ -19,7 +19,7 @@ _NEVER_BLOCKS = 8192
 _LOOKS = 12
 _MOST_UNSENT = 32768
 """Bytes in the kernel. Left alone, it takes megabytes for a client that does not read."""
-_HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
+HEADERS = {"Content-Type": "text/event-stream; charset=utf-8", "X-Accel-Buffering": "no"}
 _ESCAPES = {end.encode(): b"\\u%04x" % ord(end) for end in "\x85\u2028\u2029"}
 """JSON and the standard allow these inside a line, but httpx and other clients end the line there."""
 
@@ -37,6 +37,7 @@ async def send(
     render: Callable[[_Event], bytes],
     farewell: Callable[[ApiError], bytes] = lambda _: b"",
     opening: bytes = b"",
+    opened: web.StreamResponse | None = None,
 ) -> web.StreamResponse:
     """Write the opening, the events as they come, and the farewell. A client that stops reading is cut off.
 
@@ -45,7 +46,7 @@ async def send(
     patience_s = request.app[GATEWAY].config.slow_reader_s
     mine = visit()
     mine.step_aside()
-    response = web.StreamResponse(headers=_HEADERS)
+    response = web.StreamResponse(headers=HEADERS) if opened is None else opened
     transport = request.transport
     if transport is None or transport.is_closing():
         return response

@@ -15,19 +15,17 @@ from enbanc.store import User
 class Conversation(NamedTuple):
     messages: list[Message]
     parent: str | None
-    """The session whose masks the new one takes over."""
     referred: tuple[str, ...]
-    """All that it names."""
+    """All that it names. The new session keeps the placeholders of the first that is masked."""
 
 
 async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conversation:
-    sessions, messages, parent = gateway.sessions, [], None
+    sessions, messages = gateway.sessions, []
     if request.previous_response_id:
         previous = await sessions.read(user, request.previous_response_id, Detail.TEXT)
         messages = so_far(previous.session, await sessions.text(previous))
-        parent = previous.session.id if previous.session.masking else None
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
-    named = tuple(filter(None, (request.previous_response_id, *sessions_named(items, "input"))))
+    named = sessions_named(items, "input")
     # A masked text can have many more characters than tokens.
     tokens, characters, masked = gateway.intake.limits.prompt_tokens, MAX_BODY, None
     said: dict[str, tuple[str, int]] = {}
@@ -53,4 +51,5 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
             message = "the items that input refers to are over the limit"
             raise RequestError(message, "input", "context_length_exceeded")
         messages.append(Message("assistant", text))
-    return Conversation(messages, parent or masked or request.previous_response_id, named)
+    parent = request.previous_response_id or None
+    return Conversation(messages, parent, tuple(filter(None, (parent, masked, *named))))

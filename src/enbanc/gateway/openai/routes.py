@@ -99,13 +99,15 @@ async def _start_completion(request: web.Request) -> Answer:
     """This and the next two are apart from their handlers, so that the body does not outlive them."""
     with requests.explained(body := await _body(request)):
         asked, delivery = requests.completion(body)
-        return Answer(await start(request, lambda _: asked), delivery)
+        with padding.while_starting(request, stream=delivery.stream):
+            return Answer(await start(request, lambda _: asked), delivery)
 
 
 async def _start_chat(request: web.Request) -> Answer:
     with requests.explained(body := await _body(request), "messages", "max_completion_tokens"):
         delivery = requests.chat(body)
-        return ChatAnswer(await start(request, partial(requests.chat_sessions, delivery)), delivery)
+        with padding.while_starting(request, stream=delivery.stream):
+            return ChatAnswer(await start(request, partial(requests.chat_sessions, delivery)), delivery)
 
 
 async def _start_response(request: web.Request, user: User) -> tuple[list[Session], bool, bool]:
@@ -113,12 +115,13 @@ async def _start_response(request: web.Request, user: User) -> tuple[list[Sessio
     gateway = request.app[GATEWAY]
     with requests.explained(body := await _body(request), "input", "max_output_tokens"):
         delivery = requests.response(body)
-        conversation = await conversations.gather(gateway, user, delivery)
-        ask = partial(requests.response_sessions, delivery, *conversation)
-        if not delivery.background:
-            return await start(request, ask), delivery.stream, False
-        async with asking(request) as asker:
-            return await gateway.intake.start_all(asker, ask), delivery.stream, True
+        with padding.while_starting(request, stream=delivery.stream):
+            conversation = await conversations.gather(gateway, user, delivery)
+            ask = partial(requests.response_sessions, delivery, *conversation)
+            if not delivery.background:
+                return await start(request, ask), delivery.stream, False
+            async with asking(request) as asker:
+                return await gateway.intake.start_all(asker, ask), delivery.stream, True
 
 
 async def _answer(request: web.Request, answer: Answer) -> web.StreamResponse:
@@ -143,7 +146,8 @@ async def _send(
 ) -> web.StreamResponse:
     drop_prompts(request, run)
     if stream:
-        return await sse.send(request, run.events, view.frames, view.farewell, view.opening())
+        opened = request.get(padding.OPENED)
+        return await sse.send(request, run.events, view.frames, view.farewell, view.opening(), opened)
     return await padding.send(request, run.events, view.whole)
 
 

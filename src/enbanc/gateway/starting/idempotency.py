@@ -22,7 +22,11 @@ def digest(request: SessionRequest) -> bytes:
     given = {name: value for name, value in asked.items() if value != _BLANK[name]}
     if isinstance(mask := request.mask, Terms):
         given["mask"] = Terms(mask.hide, mask.release)
-    return hashlib.sha256(msgspec.msgpack.encode(given, order="sorted")).digest()[:16]
+    try:
+        content = msgspec.msgpack.encode(given, order="sorted")
+    except OverflowError:  # The number is refused by name later.
+        content = msgspec.json.encode(given, order="sorted")
+    return hashlib.sha256(content).digest()[:16]
 
 
 def _unchecked(request: SessionRequest) -> SessionRequest:

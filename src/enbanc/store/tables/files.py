@@ -37,6 +37,11 @@ class FileRecord(msgspec.Struct, frozen=True):
     requests: int
     lifetime_s: int | None
 
+    @property
+    def rank(self) -> tuple[int, str]:
+        """Its place in a list that has the newest first."""
+        return _rank(self.created_at), self.id
+
 
 class Piece(NamedTuple):
     """Bytes of one request's line, or of the blanks after it. Those before the first have place 0."""
@@ -104,7 +109,19 @@ class Files:
 
     async def delete(self, file: str) -> None:
         """It can no longer be read, and its batches stop. `Erasures` removes what it held."""
-        await self._database.transact(tombstone(file), lock=file)
+        rows = await self._database.read(f"SELECT created_at FROM files WHERE {same('id', '$1')}", file)
+        await self._database.transact(tombstone(file, _rank(rows[0][0]) if rows else 0), lock=file)
+
+    async def former_rank(self, file: str) -> tuple[int, str] | None:
+        """That of a deleted file, so that a list can go on from it."""
+        sql = f"SELECT number FROM tombstones WHERE {same('id', '$1')} AND number < 0"
+        rows = await read_whole(self._database, sql, [lost_row("tombstones")], file)
+        return (rows[0][0], file) if rows else None
+
+
+def _rank(created_at: float) -> int:
+    """It is below 0, so in a tombstone it is no place in the history of sessions."""
+    return -round(created_at * 1e6)
 
 
 def adding(file: FileRecord) -> Statement:
@@ -118,9 +135,9 @@ def adding(file: FileRecord) -> Statement:
     )
 
 
-def tombstone(name: str) -> Statement:
-    sql = "INSERT INTO tombstones (id, number, deleted_at) VALUES ($1, 0, $2) ON CONFLICT DO NOTHING"
-    return Statement(f"{sql} {EVEN_IF_LATE}", (name, time.time()))
+def tombstone(name: str, number: int = 0) -> Statement:
+    sql = "INSERT INTO tombstones (id, number, deleted_at) VALUES ($1, $2, $3) ON CONFLICT DO NOTHING"
+    return Statement(f"{sql} {EVEN_IF_LATE}", (name, number, time.time()))
 
 
 def _file(row: Row) -> FileRecord:
