@@ -77,9 +77,9 @@ def slow(
 def delete(
     client: Client, sessions: Annotated[list[str], Argument(help="Session ids.")], yes: _Yes = False
 ) -> None:
-    """Erase whole sessions for good. Each leaves a tombstone with its id and the time."""
+    """Erase whole sessions from the store. Each leaves a tombstone with its id and the time."""
     if not yes:
-        typer.confirm(f"Erase {', '.join(sessions)} for good?", abort=True)
+        typer.confirm(f"Erase {', '.join(sessions)}?", abort=True)
     for session in sessions:
         client.call("DELETE", f"/v1/admin/sessions/{quote(session, safe='')}", Deleted)
         typer.echo(f"Deleted {session}.")
