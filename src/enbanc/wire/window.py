@@ -24,8 +24,11 @@ class Window:
 
     @property
     def wants_mark(self) -> bool:
-        """A light use of the link costs few marks."""
-        return self._unmarked >= self.size / 4
+        """A light use of the link costs few marks.
+
+        What has no mark is never acknowledged, so it must leave room however far the window shrinks.
+        """
+        return self._unmarked >= min(self.size / 4, self._least)
 
     def spend(self, amount: int) -> None:
         self._unacknowledged += amount
