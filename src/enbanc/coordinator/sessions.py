@@ -62,6 +62,11 @@ class _Draft:
     def size(self) -> int:
         return len(self.session.prompt) + len(self.tokens)
 
+    @property
+    def account(self) -> int:
+        """A user's bulk work has its own, so that her drafts wait neither behind it nor for its debts."""
+        return handle_of(f"bulk of {self.session.user}" if self.session.bulk else self.session.user)
+
 
 class OwnedSessions:
     def __init__(self) -> None:
@@ -116,7 +121,7 @@ class OwnedSessions:
         self._panels.add(panel)
         self.counters["opened"] += 1
         if session.settings.rule in RULES:
-            self._open(draft, transcript.servers)
+            self._open(draft, transcript.servers, charged=session.epoch > 1)
         else:
             self._end(draft, "failed", f"this version cannot follow decoding rule {session.settings.rule}")
 
@@ -163,7 +168,7 @@ class OwnedSessions:
         firm = draft.panel.firms[halted.firm]
         if halted.reason not in _FAILURES:
             draft.blamed = firm
-            self._open(draft)
+            self._open(draft, charged=True)
             draft.panel.engine.notify(halted.session, Event.DISPUTED)
         else:
             self._end(draft, "failed", _FAILURES[halted.reason].format(firm=firm))
@@ -177,7 +182,7 @@ class OwnedSessions:
             self.counters["prompt_tokens"] += len(draft.session.prompt) if start == 0 and draft.tokens else 0
             self.counters["cached_tokens"] += cached_tokens
             if cached_tokens:
-                draft.panel.engine.fairness.refund(handle_of(draft.session.user), cached_tokens)
+                draft.panel.engine.fairness.refund(draft.account, cached_tokens)
             draft.waiting = bytes(draft.servers)
             appends.append(
                 Append(
@@ -236,11 +241,18 @@ class OwnedSessions:
         held = self.held
         return [a.session for a in appends if a.session in held and held[a.session].session.epoch == a.epoch]
 
-    def _open(self, draft: _Draft, servers: bytes = b"") -> None:
+    def _open(self, draft: _Draft, servers: bytes = b"", *, charged: bool) -> None:
         session, tokens = draft.session, draft.tokens
-        prefix, user = session.prompt + tokens, handle_of(session.user)
+        prefix, user = session.prompt + tokens, draft.account
         draft.panel.engine.open(
-            session.id, prefix, len(tokens), session.settings, draft.started, user=user, servers=servers
+            session.id,
+            prefix,
+            len(tokens),
+            session.settings,
+            draft.started,
+            user=user,
+            servers=servers,
+            charged=charged,
         )
         self.sharing.opened(session, draft.panel, tokens)
 

@@ -12,8 +12,6 @@ from enbanc.gateway.queue.gate import Gate
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 
-STEP_S = 0.25
-
 
 @dataclass
 class Job:
@@ -29,6 +27,8 @@ class Job:
 class Model:
     """A token takes `idle_s`, and `session_s` for each session under way. Reading slows both."""
 
+    step_s = 0.25
+
     def __init__(
         self, idle_s: float = 0.02, session_s: float = 4e-4, token_s: float = 1e-4, **config
     ) -> None:
@@ -38,6 +38,9 @@ class Model:
         self.open: dict[str, Job] = {}
         self.random = random.Random(0)
         self._numbers = itertools.count(1)
+
+    def round_s(self, sessions: int) -> float:
+        return self.idle_s + self.session_s * sessions
 
     def running(self, user: str | None = None) -> list[Job]:
         return [job for job in self.open.values() if job.row.owner and user in (None, job.row.user)]
@@ -59,8 +62,8 @@ class Model:
     def run(self, seconds: float, arrivals_s: float = 0) -> list[float]:
         """Returns a session's speed at each step."""
         speeds = []
-        for _ in range(round(seconds / STEP_S)):
-            for _ in range(int(arrivals_s * STEP_S + self.random.random())):
+        for _ in range(round(seconds / self.step_s)):
+            for _ in range(int(arrivals_s * self.step_s + self.random.random())):
                 self.submit()
             self._work()
             self._review()
@@ -68,7 +71,7 @@ class Model:
         return speeds
 
     def _work(self) -> None:
-        allowance = whole = 0.9 * STEP_S / self.token_s
+        allowance = whole = 0.9 * self.step_s / self.token_s
         writing = [job for job in self.running() if not job.left_to_read]
         for job in self.running():
             job.began = self.now if job.began is None else job.began
@@ -78,14 +81,14 @@ class Model:
                 allowance - read,
                 self.read + read,
             )
-        self.speed = (1 - 0.9 * (1 - allowance / whole)) / (self.idle_s + self.session_s * len(writing))
+        self.speed = (1 - 0.9 * (1 - allowance / whole)) / self.round_s(len(writing))
         for job in writing:
-            job.written += self.speed * STEP_S
+            job.written += self.speed * self.step_s
             job.row = replace(job.row, count=int(job.written))
             if job.written >= job.length:
                 del self.open[job.row.id]
-        self.written += len(writing) * self.speed * STEP_S
-        self.now += STEP_S
+        self.written += len(writing) * self.speed * self.step_s
+        self.now += self.step_s
 
     def _review(self) -> None:
         rows, readers = (

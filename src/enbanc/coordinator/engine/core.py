@@ -177,12 +177,16 @@ class Engine:
         audit: bool = False,
         user: int = 0,
         servers: bytes = b"",
+        charged: bool = False,
     ) -> None:
-        """Go on from `prefix`: the prompt and `done` written tokens, the last of them from `servers`."""
+        """Go on from `prefix`: the prompt and `done` written tokens, the last of them from `servers`.
+
+        Its user pays for the text, unless it has written tokens or she has been `charged` already.
+        """
         self.close(session)
         if done < settings.max_tokens:
             entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user)
-            entry.servers = servers
+            entry.servers, entry.charged = servers, charged or done > 0
             self._rebuild(entry)
             self.states.add(entry, self._now)
             self.fairness.enter(user)
@@ -386,7 +390,8 @@ class Engine:
             self.states.move(entry, Event.ADMITTED, now)
             entry.slot = slot = self._editor.open(*entry.arrival)
             self._names[slot] = entry.session
-            self.fairness.seat(slot, entry.user, entry.arrival)
+            self.fairness.seat(slot, entry.user, entry.arrival, charged=entry.charged)
+            entry.charged = entry.has_run = True
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
             own = handle_of(entry.session) if entry.has_waited else None

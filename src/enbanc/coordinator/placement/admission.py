@@ -42,7 +42,7 @@ class Admission:
         """The sessions that may run, each with the room that it must be given before the next is asked for.
 
         They go in order of arrival, except that where room is limited the user who holds least goes first.
-        None passes for being short, so a long one cannot starve. One that was writing under another owner
+        None passes for being short, so a long one cannot starve. One that was interrupted
         is not new, so it goes on whatever its user owes.
         """
         self.full_firm = None
@@ -59,7 +59,7 @@ class Admission:
             queue = queues[user := heapq.heappop(turns)[2]]
             if self.full_firm is not None and queue[-1].state is not State.QUEUED:
                 continue  # Nothing more can start, and all of hers have been told why.
-            if not queue[0].servers and self._over_share(user):
+            if not queue[0].is_interrupted and self._over_share(user):
                 self._turn_away(queue, Event.OVER_SHARE, now)
             elif _long_list(queue[0]) and entries >= self._most_entries:
                 self._states.move(queue.popleft(), Event.LISTS_BUSY, now)
@@ -121,7 +121,7 @@ class Admission:
     def _queues(self) -> dict[int, deque[Entry]]:
         queues: dict[int, deque[Entry]] = {}
         waiting = [entry for state in WAITING for entry in self._states[state].values()]
-        for entry in sorted(waiting, key=lambda entry: (not entry.servers, entry.order)):
+        for entry in sorted(waiting, key=lambda entry: (not entry.is_interrupted, entry.order)):
             queues.setdefault(entry.user, deque()).append(entry)
         return queues
 

@@ -111,10 +111,21 @@ class Entry:
     has_waited: bool = False
     servers: bytes = b""
     """Until it is first seated: those that gave its last token under another owner, one of each firm."""
+    charged: bool = False
+    """Whether its user has paid for its text. What the firms had cached is given back only once."""
     redraws: int = 0
     """How often its first token has been drawn again, under rule 3."""
     needs_proofs: bool = False
     """Whether its plain `k` has proved to be above a firm's cap."""
+    has_run: bool = False
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether it was writing under another owner, or has lost its slot on the way to its first token.
+
+        What the firms had cached is given back only with that token, so it must not wait for its own charge.
+        """
+        return bool(self.servers) or (self.has_run and len(self.tokens) <= self.prompt + bool(self.redraws))
 
 
 class States:

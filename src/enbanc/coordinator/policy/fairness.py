@@ -162,8 +162,8 @@ class Fairness:
         prompts = seats["prompt"][unread]
         return bool(len(prompts) > 1 and prompts.sum() > self._tuning.least_unread + _UNREAD * self._burst)
 
-    def seat(self, slot: int, user: int, arrival: Arrival) -> None:
-        """Charge for reading the session's text. `k` is a deposit, so few long lists start at once.
+    def seat(self, slot: int, user: int, arrival: Arrival, *, charged: bool) -> None:
+        """Charge for reading the session's text, once. `k` is a deposit, so few long lists start at once.
 
         A contract and a draft for it are no more than her due, since reading takes turns with writing.
         """
@@ -172,7 +172,7 @@ class Fairness:
         self._seats[slot] = user, arrival.plan["prompt"], len(arrival.prefix), effort, 0, 0
         self.standing[slot] = self._standing(user)
         most = self._tuning.long_text if self._present[user] <= 2 and user not in self._hogs else math.inf
-        self._spend(user, min(len(arrival.prefix), most) + arrival.terms.k + _OPENING)
+        self._spend(user, (0 if charged else min(len(arrival.prefix), most)) + arrival.terms.k + _OPENING)
 
     def refund(self, user: int, tokens: int) -> None:
         """The firms had that much of one of her prompts in their caches. Her share of it is hers already."""

@@ -6,6 +6,7 @@ session changes hands only at the epoch that was read, so two that act at once s
 
 import asyncio
 import contextlib
+import copy
 import math
 import random
 import time
@@ -14,6 +15,7 @@ from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 from typing import NoReturn
 
+import structlog
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
@@ -21,7 +23,7 @@ from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.queue.forecast import Reader
 from enbanc.gateway.queue.gate import Gate, Moves, Outlook, Position
-from enbanc.store import Lease, Store, StoreError, User
+from enbanc.store import Lease, Store, StoreError, Unavailable, User
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Cancel, Nudge
@@ -36,6 +38,8 @@ _MEASURING = 1 / 30
 """Until a queue has lasted this share of the longest wait, its speed is a guess, and refuses nobody."""
 _SPREAD_S = 5
 """Added to Retry-After at random, so that those refused together do not return together."""
+_LONGEST_RETRY_S = 300
+_log = structlog.get_logger()
 
 
 @dataclass
@@ -52,6 +56,8 @@ class Admission:
         self._newcomers: dict[str, _Newcomer] = {}
         """Those admitted here that a reading of the store may have missed."""
         self._swept = 0
+        self.failure: StoreError | None = None
+        """Why nothing can leave the queue, if that will not pass by itself."""
         self._reviewed, self._hurry = asyncio.Event(), asyncio.Event()
 
     def outlook(self) -> Outlook:
@@ -80,6 +86,8 @@ class Admission:
         session = self.gate.classed(session)
         if refusal := self._refusal(session):
             raise refusal
+        if self.failure and self.gate.prospect(session):
+            raise copy.copy(self.failure)
         if position := self.gate.arrive(session):
             session = replace(session, owner=None)
         self._newcomers[session.id] = newcomer = _Newcomer(session, position)
@@ -94,8 +102,14 @@ class Admission:
         while True:
             self._hurry.clear()
             held_s = 0.0
-            with contextlib.suppress(StoreError):
-                held_s = await self._review()
+            try:
+                held_s, self.failure = await self._review(), None
+            except Unavailable:
+                pass
+            except StoreError as error:
+                if str(error) != str(self.failure):
+                    _log.error("no session can leave the queue", reason=str(error))
+                self.failure = error
             self._reviewed.set()
             await asyncio.sleep(max(_SOONEST_S, min(_RESTS * held_s, 2 * _REVIEW_S)))
             if not self.gate.waiting:
@@ -105,10 +119,11 @@ class Admission:
         if (position := self.gate.prospect(session)) is None and session.tier != Tier.BULK:
             return None
         config, (own, everybody) = self._config, self.gate.company(session)
-        place, wait_s, _ = position or (1, 0.0, False)
-        measured = self.gate.queue_age_s >= _MEASURING * config.queue_wait_s
+        place, wait_s = position[:2] if position else (1, 0.0)
+        measured = self.gate.queue_age_s >= _MEASURING * config.queue_wait_s and not self.gate.is_stalled
         excess_s = wait_s - config.queue_wait_s if measured and session.tier != Tier.BULK else 0
-        if position and (own >= config.queue_per_user or everybody >= config.max_queued):
+        waits = position or session.owner is None
+        if waits and (own >= config.queue_per_user or everybody >= config.max_queued):
             excess_s = max(excess_s, wait_s / place, 1)
         if excess_s <= 0:
             return None
@@ -116,7 +131,8 @@ class Admission:
             code, message = "over_fair_share", f"{own:,} of your sessions are waiting already"
         else:
             code, message = "over_capacity", f"the service is full, and the wait would be {wait_s:,.0f} s"
-        return ApiError(429, code, message, retry_after=math.ceil(excess_s + random.uniform(0, _SPREAD_S)))
+        retry_s = min(excess_s, _LONGEST_RETRY_S - _SPREAD_S) + random.uniform(0, _SPREAD_S)
+        return ApiError(429, code, message, retry_after=math.ceil(retry_s))
 
     async def _review(self) -> float:
         """The queue is read first, so a session that another gateway starts meanwhile is seen to run."""
@@ -179,4 +195,4 @@ async def _await(event: asyncio.Event, at_most_s: float) -> None:
 
 
 def _asking(user: str, firm: str, tier: Tier, *, warm: bool = False) -> Open:
-    return Open("", "", user, firm, tier, warm, 0, None)
+    return Open("", "", user, firm, tier, warm, 0, None, owner="")

@@ -12,8 +12,6 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from enbanc.gateway.queue.aim import Aim
-
 LEAST_SESSIONS = 4
 """So many may always run."""
 _PAST_S, _AHEAD_S = 1.5, 1.0
@@ -47,11 +45,13 @@ class Reader(NamedTuple):
 class Forecast:
     def __init__(self, aim: float) -> None:
         """`aim` is the mean speed that sessions should keep."""
-        self._aim = Aim(aim)
+        self.aim = aim
+        self.inherited = 0
+        """How many ran beside a queue that was there first. Others had found that to be the limit."""
         self._output: float | None = None
         """As measured since the cluster was last unpressed."""
         self._best_output, self._pressed_s, self._proven = 0.0, 0.0, False
-        self._tokens = self._writing_s = self._sessions_s = self._time_s = 0.0
+        self._tokens = self._writing_s = self._sessions_s = 0.0
         """These sums fade with time, as do the next."""
         self._written = self._ended = self._usual_output = 0.0
         self._read_s: dict[str, float] = {}
@@ -59,10 +59,6 @@ class Forecast:
         """By firm: the time of all its servers together."""
         self._counts: dict[tuple[str, int], int] = {}
         self._fewest_servers = 0
-
-    @property
-    def aim(self) -> float:
-        return self._aim.speed
 
     @property
     def speed(self) -> float | None:
@@ -78,8 +74,8 @@ class Forecast:
     def output(self) -> float:
         if self._output is not None:
             return self._output
-        sessions = _FIRST_SESSIONS * max(self._fewest_servers / _FIRST_SERVERS, 1)
-        guess = min(self._most_output, sessions * max(self._aim.wanted, 1))
+        sessions = self.inherited or _FIRST_SESSIONS * max(self._fewest_servers / _FIRST_SERVERS, 1)
+        guess = min(self._most_output, sessions * max(self.aim, 1))
         return max(0 if self._proven else guess, self._best_output)
 
     @property
@@ -106,8 +102,8 @@ class Forecast:
         """The unread tokens that would add this much to `reading`."""
         return share * (_PAST_S + _AHEAD_S) / self.token_s if self.token_s else math.inf
 
-    def note_readers(self, readers: Iterable[Reader], passed_s: float) -> None:
-        """Take in every server that is at work."""
+    def note_readers(self, readers: Iterable[Reader], passed_s: float) -> float:
+        """Take in every server that is at work. Returns how long the slowest firm has read meanwhile."""
         before, self._counts = self._counts, {}
         read, times_s = defaultdict[str, int](int), defaultdict[str, list[float]](list)
         for firm, server, count, token_s in readers:
@@ -121,24 +117,24 @@ class Forecast:
             firm: min(self._read_s.get(firm, 0) * fading + read[firm] * token_s, _PAST_S)
             for firm, token_s in self._token_s.items()
         }
+        return max((read[firm] * token_s for firm, token_s in self._token_s.items()), default=0.0)
 
-    def note_writing(self, sessions: int, tokens: int, unread: int, passed_s: float, *, idle: bool) -> None:
-        """So many sessions were under way for `passed_s`. `idle` says that they were held to the fewest."""
+    def note_writing(self, sessions: int, tokens: int, unread: int, passed_s: float) -> None:
+        """So many sessions were under way for `passed_s`."""
         fading = math.exp(-passed_s / _OUTPUT_S)
         self._tokens = self._tokens * fading + tokens
-        self._time_s = self._time_s * fading + passed_s
         self._sessions_s = self._sessions_s * fading + sessions * passed_s
         self._writing_s = self._writing_s * fading + max(1 - self.reading(unread), 0.1) * passed_s
         if (speed := self.speed) is None:
             return
         output = self._tokens / self._writing_s
-        self._aim.note(self._sessions_s / self._time_s, speed, output, passed_s, fewest=idle)
         if speed < _PRESSED * self.aim:
             self._pressed_s += passed_s
             self._output = output if self._pressed_s >= _DOUBT_S else self._output
             self._proven |= self._pressed_s >= _PROOF_S and sessions > LEAST_SESSIONS
         elif speed > _UNPRESSED * self.aim:
             self._output, self._pressed_s = None, 0.0
+            self.inherited *= self._writing_s < _DOUBT_S
         elif self._output is not None:
             hoped = min(output * (speed / (_PRESSED * self.aim)) ** 2, self._most_output)
             self._output = max(self._output, output, hoped)

@@ -16,6 +16,7 @@ from enbanc.config import GatewayConfig
 from enbanc.gateway.queue.forecast import LEAST_SESSIONS, Forecast, Reader
 from enbanc.gateway.queue.line import Line, Turn, Waiters
 from enbanc.gateway.queue.overtaking import Overtaking
+from enbanc.gateway.queue.trials import Period, Trials
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 
@@ -36,8 +37,12 @@ _CROWD_S = 15.0
 move the wait from one to another, so their reading counts as spread over a whole session."""
 _LENIENCE = 0.88
 """The share of the aim that is enough while nobody waits, so that a brief dip starts no queue."""
-_LONGEST_STEP_S = 2.0
-"""Between two reviews. After a longer one the store was away, and the speed says nothing."""
+_STALL_S = 5.0
+"""After so long with no commit something was away, and the time says nothing of the speed."""
+_MOST_HELD_BACK = 16
+"""While coordinators hold back so many of a user's sessions, her others of that band wait in the store."""
+_OVERDUE = 5
+"""No wait is promised once a line has stood for this multiple of the time that a place should take."""
 
 
 class Position(NamedTuple):
@@ -45,6 +50,8 @@ class Position(NamedTuple):
     """Counted from 1."""
     wait_s: float
     bulk: bool
+    is_moving: bool = True
+    """Whether the line has lately moved as `wait_s` supposes."""
 
 
 class Outlook(NamedTuple):
@@ -70,10 +77,14 @@ def _short(session: Open) -> int:
 @dataclass
 class _Band:
     line: Line
+    paused: Line
+    """The `Waiters` whose rosters are not served."""
     running: list[Open] = field(default_factory=list)
-    """Those that take the firms' time."""
-    resting: list[Open] = field(default_factory=list)
-    """Those that take none just now. They count as turns, or their users would get every free place."""
+    """Those that have an owner, on a roster that is served. Every other open session waits."""
+    resting: Counter[str] = field(default_factory=Counter)
+    """By user, those of them that take none of the firms' time just now."""
+    unserved: Counter[str] = field(default_factory=Counter)
+    """By user, those that wait for a firm and are not among the `Waiters`."""
     unread: int = 0
     prompts: int = 0
     """What the firms have yet to read of them, and that with what they have read."""
@@ -94,12 +105,19 @@ class _Band:
         return len(self.line) - self.started + self.newcomers.total()
 
     @property
+    def active(self) -> int:
+        return len(self.running) - self.resting.total()
+
+    @property
     def lent(self) -> int:
         """The places of long prompts that queue at the firms. Short ones may use them meanwhile."""
         return max(self.long_reads - LEAST_SESSIONS, 0)
 
-    def add(self, session: Open) -> None:
+    def add(self, session: Open, *, rests: bool = False) -> None:
         self.running.append(session)
+        if rests:
+            self.resting[session.user] += 1
+            return
         short = _short(session)
         self.unread += short * (not session.count)
         self.long_unread += (session.unread - short) * (not session.count)
@@ -113,8 +131,12 @@ class Gate:
         self.waiters = Waiters()
         self._config, self._tuning = config, tuning
         self._forecast = Forecast(tuning.headroom * config.speed_floor)
-        self._lawyers, self._bulk = (_Band(self.waiters.line((), (), (), bulk=x)) for x in (False, True))
-        self._owned, self._queued_at = 0, math.inf
+        self._nobody = nobody = self.waiters.line((), (), (), bulk=False)
+        self._lawyers, self._bulk = _Band(nobody, nobody), _Band(nobody, nobody)
+        self._trials = Trials(config.speed_floor, self._forecast.aim, config.max_sessions)
+        self._queued_at = self._moved_at = math.inf
+        self._silent_s = self._read_s = 0.0
+        """For how long sessions have been under way with no commit, and the reading in that period."""
         self._bulk_debt = 0.0
         """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
         self._before: dict[str, Open] = {}
@@ -128,6 +150,15 @@ class Gate:
         return len(self.waiters.sessions) + self._lawyers.newcomers.total() + self._bulk.newcomers.total()
 
     @property
+    def _running(self) -> int:
+        return len(self._lawyers.running) + len(self._bulk.running)
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether nothing is being committed, so that no wait can be estimated."""
+        return self._silent_s > _STALL_S
+
+    @property
     def queue_age_s(self) -> float:
         """For how long somebody has been waiting."""
         return max(self._now - self._queued_at, 0)
@@ -136,7 +167,9 @@ class Gate:
         lawyers, bulk = self._lawyers, self._bulk
         wait_s = self._position(lawyers, len(lawyers.line)).wait_s if lawyers.waiting else 0.0
         counts = len(lawyers.running), lawyers.waiting, len(bulk.running), bulk.waiting
-        return Outlook(*counts, wait_s, self._forecast.speed if self._owned else None)
+        return Outlook(
+            *counts, wait_s, self._forecast.speed if self._running and not self.is_stalled else None
+        )
 
     def position(self, session: str) -> Position | None:
         for band in self._lawyers, self._bulk:
@@ -148,7 +181,7 @@ class Gate:
         """Where a new session would wait, and how long if nobody else came. None if it could start."""
         band = self._band(session)
         behind = band.contended or (band is self._bulk and self._lawyers.waiting)
-        if not behind and session.unread < self._longest(band) and self._fits(band, session):
+        if not behind and self._is_due(band, session) and self._fits(band, session):
             return None
         ahead = band.line.ahead_of_new(session)[0]
         fresh = band.newcomers.total() if ahead == len(band.line) else band.newcomers[session.user]
@@ -160,14 +193,19 @@ class Gate:
         turn = band.line.next_turn(session, band.newcomers[session.user])
         if band is self._lawyers and session.is_cold:  # `Line.sessions` expects the warm ones.
             self._overtaking.note(turn, self._now)
-        self._add(replace(session, owner=None) if position else session)
+        if session.owner is None:  # No coordinator serves its roster.
+            band.unserved[session.user] += 1
+        else:
+            self._add(replace(session, owner=None) if position else session)
         return position and self._overtaken(position, turn)
 
     def company(self, session: Open) -> tuple[int, int]:
         """How many wait in a new session's band: its user's own, and all."""
-        band = self._band(session)
-        own = band.line.ahead_of_new(session)[1]
-        return own + band.newcomers[session.user], band.waiting
+        band, user = self._band(session), session.user
+        own = band.line.ahead_of_new(session)[1] + band.paused.ahead_of_new(session)[1]
+        others = band.newcomers, band.unserved
+        everybody = band.waiting + len(band.paused) + band.unserved.total()
+        return own + sum(each[user] for each in others), everybody
 
     def classed(self, session: Open) -> Open:
         """A new session, marked if it is part of a flood."""
@@ -177,23 +215,22 @@ class Gate:
         self._arrivals.append(user)
         if user not in self._flooders and 2 * self._arrivals.count(user) <= _ARRIVALS:
             return session
-        everybody = self._owned + self.waiting
+        everybody = self._running + self.waiting
         if everybody < config.busy_sessions and not self.waiting:
             return session
         own = self.company(session)[0] + sum(x.user == user for band in bands for x in band.running)
-        if own < config.user_share * max(self._owned, config.busy_sessions):
+        if own < config.user_share * max(self._running, config.busy_sessions):
             return session
         self._flooders.add(user)
         return replace(session, tier=Tier.FLOOD)
 
-    def _add(self, session: Open) -> None:
+    def _add(self, session: Open, *, rests: bool = False) -> None:
         band = self._band(session)
         if session.owner is None:
             band.newcomers[session.user] += 1
-            band.contended |= session.unread < self._longest(band)
+            band.contended |= self._is_due(band, session)
         else:
-            band.add(session)
-            self._owned += 1
+            band.add(session, rests=rests)
 
     @property
     def crowded(self) -> bool:
@@ -210,56 +247,81 @@ class Gate:
     ) -> Moves:
         """`sessions` are all that have an owner, and any that wait and may be missing from `waiters`.
 
-        Those that are `resting`, or whose rosters are not served, take none of the firms' time.
+        Those that are `resting` take none of the firms' time.
         """
+        binds = (self._bulk if self._is_quiet else self._lawyers).contended
         self._flooders = self.waiters.flooders() | {x.user for x in sessions if x.tier == Tier.FLOOD}
-        served = set(filter(is_served, self.waiters.rosters() | {x.roster for x in sessions}))
+        rosters = self.waiters.rosters() | {x.roster for x in sessions}
+        served = set(filter(is_served, rosters))
         owned = [x for x in sessions if x.owner is not None]
         self.waiters.discard(owned)
-        self._lawyers, self._bulk = _Band(self._lawyers.line), _Band(self._bulk.line)
+        if self._now == -math.inf or not self.waiters.sessions:
+            self._forecast.inherited = len(owned) * bool(
+                self.waiters.sessions and len(owned) > LEAST_SESSIONS
+            )
+        self._lawyers, self._bulk = (_Band(band.line, self._nobody) for band in (self._lawyers, self._bulk))
         for session in sessions:
-            if session.roster not in served:
-                continue
-            if session.id in resting:
-                self._band(session).resting.append(session)
+            if session.roster in served:
+                self._add(session, rests=session.id in resting)
+            elif session.owner and not served:  # Nobody could use its place, and our news may be late.
+                self._add(session, rests=True)
             else:
-                self._add(session)
-        for band in self._lawyers, self._bulk:
-            turns = band.running + band.resting
-            band.line = self.waiters.line(turns, self._flooders, served, bulk=band is self._bulk)
-        self._owned = len(owned)
+                self._band(session).unserved[session.user] += 1
+        for band, bulk in (self._lawyers, False), (self._bulk, True):
+            band.line = self.waiters.line(band.running, self._flooders, served, bulk=bulk)
+            if served != rosters:
+                band.paused = self.waiters.line((), self._flooders, rosters - served, bulk=bulk)
         if self._bulk_debt and (token_s := self._forecast.token_s):
             self._bulk_debt -= self._tuning.bulk_share * (now - self._now) / token_s
-        self._learn(now, owned, readers)
+        self._learn(now, owned, readers, resting if served else {x.id for x in owned}, binds=binds)
         if self._lawyers.running or self._lawyers.waiting:
             self._lawyer_at = now
         if len(self._lawyers.running) <= LEAST_SESSIONS and not self._lawyers.waiting:
             self._idle_at = now
         self._queued_at = min(self._queued_at, now) if self.waiting else math.inf
-        stop = self._make_way()
+        stop = self._make_way(resting)
         self._bulk_debt = (
             0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread + self._bulk.long_unread)
         )
         start = self._call(self._lawyers)
-        return Moves(start + ([] if self._lawyers.waiting else self._call(self._bulk)), stop)
+        start += [] if self._lawyers.waiting else self._call(self._bulk)
+        self._moved_at = now if start or not self.waiting else min(self._moved_at, now)
+        return Moves(start, stop)
 
-    def _learn(self, now: float, owned: Sequence[Open], readers: Iterable[Reader]) -> None:
+    def _learn(
+        self,
+        now: float,
+        owned: Sequence[Open],
+        readers: Iterable[Reader],
+        resting: Container[str],
+        *,
+        binds: bool,
+    ) -> None:
         passed_s, self._now = now - self._now, now
         before, self._before = self._before, {x.id: x for x in owned}
-        forecast, bands = self._forecast, (self._lawyers, self._bulk)
-        forecast.note_readers(readers, passed_s)
-        if not 0 < passed_s < _LONGEST_STEP_S:
+        self._read_s = self._read_s * bool(self._silent_s) + self._forecast.note_readers(readers, passed_s)
+        going = (
+            (x, before.get(x.id)) for x in self._lawyers.running + self._bulk.running if x.id not in resting
+        )
+        gains = [max(x.count - then.count, 0) for x, then in going if then and then.count]
+        period_s = self._silent_s + passed_s
+        self._silent_s = period_s if gains and not any(gains) else 0
+        if not 0 < period_s <= _STALL_S:
             return
-        going = ((x, before.get(x.id)) for band in bands for x in band.running)
-        if gains := [max(x.count - then.count, 0) for x, then in going if then and then.count]:
-            fewest = sum(len(band.running) for band in bands) <= LEAST_SESSIONS < self._config.max_sessions
-            idle = fewest and bool(self._lawyers.waiting or (self._bulk.waiting and self._is_quiet))
-            unread = sum(band.unread for band in bands)
-            if not (self._is_crowd and forecast.reading(unread) > 1 / 2):
-                forecast.note_writing(len(gains), sum(gains), unread, passed_s, idle=idle)
+        if any(gains):
+            self._measure(gains, period_s, binds=binds)
         gone = (before[name] for name in before.keys() - self._before.keys())
         ended = sum(self._is_quiet or self._band(x) is self._lawyers for x in gone)  # not those that gave way
-        forecast.note_ends(ended, sum(gains), passed_s)
+        self._forecast.note_ends(ended, sum(gains), passed_s)
+
+    def _measure(self, gains: Sequence[int], seconds: float, *, binds: bool) -> None:
+        forecast, lawyers, bulk = self._forecast, self._lawyers, self._bulk
+        unread = lawyers.unread + bulk.unread
+        if not (self._is_crowd and forecast.reading(unread) > 1 / 2):
+            forecast.note_writing(len(gains), sum(gains), unread, seconds)
+            period = Period(seconds, lawyers.active + bulk.active, len(gains), sum(gains), self._read_s)
+            if self._config.speed_floor:
+                self._trials.note(period, binds=binds)
 
     @property
     def _is_quiet(self) -> bool:
@@ -278,19 +340,19 @@ class Gate:
         if self._is_quiet:
             return math.inf
         forecast, most = self._forecast, self._config.max_sessions
-        places = min(forecast.output / forecast.aim, most) if forecast.aim else most
+        places = min(max(forecast.output / forecast.aim, self._trials.places), most) if forecast.aim else most
         return math.ceil(self._tuning.bulk_share * places)
 
-    def _make_way(self) -> list[Open]:
-        """Those that have written least go first. A few over the limit are left to end."""
-        places, running = 0 if self._lawyers.waiting else self._bulk_places(), self._bulk.running
-        if len(running) <= 1.5 * places:
+    def _make_way(self, resting: Container[str]) -> list[Open]:
+        """Those that rest go first, then those that have written least. A few too many are left to end."""
+        places, bulk = 0 if self._lawyers.waiting else self._bulk_places(), self._bulk
+        if len(bulk.running) <= 1.5 * places:
             return []
-        running.sort(key=lambda session: -session.count)
-        stop, running[int(places) :] = running[int(places) :], []
-        self._bulk.unread -= sum(_short(each) for each in stop if not each.count)
-        self._owned -= len(stop)
-        return stop
+        running = sorted(bulk.running, key=lambda session: (session.id in resting, -session.count))
+        self._bulk = _Band(bulk.line, bulk.paused, unserved=bulk.unserved, newcomers=bulk.newcomers)
+        for session in running[: int(places)]:
+            self._bulk.add(session, rests=session.id in resting)
+        return running[int(places) :]
 
     def _call(self, band: _Band) -> list[Open]:
         start: list[Open] = []
@@ -300,7 +362,6 @@ class Gate:
                 break
             start.append(session)
             band.add(session)
-            self._owned += 1
         else:
             band.contended = newcomers_contend
         band.started = len(start)
@@ -309,10 +370,15 @@ class Gate:
         return start
 
     def _turns(self, band: _Band) -> Iterator[int]:
-        """The line, without those that are too long to start when their turn comes."""
-        for number in band.line.numbers(self._longest(band)):
-            if self.waiters.sessions[number].unread < self._longest(band):
+        """The line, without those that others may pass when their turn comes."""
+        held_back = [user for user, count in band.resting.items() if count >= _MOST_HELD_BACK]
+        for number in band.line.numbers(self._longest(band), held_back):
+            if self._is_due(band, self.waiters.sessions[number]):
                 yield number
+
+    def _is_due(self, band: _Band, session: Open) -> bool:
+        """Whether it needs only a free place."""
+        return session.unread < self._longest(band) and band.resting[session.user] < _MOST_HELD_BACK
 
     def _longest(self, band: _Band) -> float:
         """Only a session with less than this to read may start, and it passes those that have more.
@@ -321,22 +387,23 @@ class Gate:
         first. So their lengths halve until only short ones pass, and the longest prompt's wait has a bound.
         So it has while places are lent, since no more long prompts start and those under way get read.
         """
-        if not self._config.speed_floor or len(band.running) < LEAST_SESSIONS:
+        if not self._config.speed_floor or band.active < LEAST_SESSIONS:
             return math.inf
-        if band.lent and not self._has_place(band, len(band.running), 0):
+        if band.lent and not self._has_place(band, band.active, 0):
             return _LONG
         if band.long_unread * self._forecast.token_s > _LONG_BACKLOG_S:
             return max(_LONG, band.long_unread / band.long_reads / 2)
         return math.inf
 
     def _fits(self, band: _Band, session: Open) -> bool:
-        forecast, sessions = self._forecast, len(band.running)
-        if self._owned >= self._config.max_sessions:
+        forecast, sessions = self._forecast, band.active
+        if self._running >= self._config.max_sessions:
             return False
         if band is self._bulk and not self._is_quiet:
             debt = max(band.unread + band.long_unread, self._bulk_debt)
-            return sessions < self._bulk_places() and debt < forecast.tokens_in(self._tuning.bulk_share)
-        if sessions < LEAST_SESSIONS or not self._config.speed_floor:
+            has_place = len(band.running) < self._bulk_places()
+            return has_place and debt < forecast.tokens_in(self._tuning.bulk_share)
+        if sessions < max(LEAST_SESSIONS, self._trials.places) or not self._config.speed_floor:
             return True
         return self._has_place(band, sessions - band.lent, _short(session))
 
@@ -373,6 +440,7 @@ class Gate:
         sessions = place + band.line.sessions(ahead) - ahead
         wait_s = sessions * forecast.length / output + band.line.unread(ahead) * forecast.token_s
         if band is lawyers or not lawyers.waiting:
-            return Position(place, wait_s, band is self._bulk)
+            stands = self._now - self._moved_at > max(_OVERDUE * wait_s / place, _STALL_S)
+            return Position(place, wait_s, band is self._bulk, not (stands or self.is_stalled))
         first = self._position(lawyers, len(lawyers.line), lawyers.newcomers.total())
-        return Position(place + first.place - 1, wait_s + first.wait_s, True)
+        return Position(place + first.place - 1, wait_s + first.wait_s, True, first.is_moving)

@@ -83,9 +83,10 @@ class Line:
     def __len__(self) -> int:
         return len(self._ids)
 
-    def numbers(self, unread: float = math.inf) -> Iterator[int]:
-        """Of those with less than that to read."""
-        return map(int, self._columns[_NUMBER, self._columns[_UNREAD] < unread])
+    def numbers(self, unread: float = math.inf, without: Iterable[str] = ()) -> Iterator[int]:
+        """Of those with less than that to read, apart from those users'."""
+        wanted = (self._columns[_UNREAD] < unread) & ~np.isin(self._columns[_USER], _hashes(without))
+        return map(int, self._columns[_NUMBER, wanted])
 
     def unread(self, count: int) -> int:
         """Of the first so many together."""

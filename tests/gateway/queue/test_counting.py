@@ -1,0 +1,58 @@
+"""Each open session either runs or waits, and a time with no commits measures nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from enbanc.store.tables.queue import Open, Tier
+from tests.gateway.queue.model import Model
+
+
+def rows(
+    numbers: range, user: str = "", *, tier: Tier = Tier.ORDINARY, roster: str = "r", owner=None
+) -> list[Open]:
+    return [Open(f"s{n}", roster, user or f"u{n}", "f", tier, 0, 50, None, n, owner) for n in numbers]
+
+
+@pytest.mark.parametrize("speed_floor", [0, 10])
+def test_the_queue_of_a_user_who_is_held_back_stays_in_the_store_and_others_pass_it(speed_floor: int) -> None:
+    gate, held = Model(speed_floor=speed_floor).gate, rows(range(1, 21), "clerk", owner="c")
+    hers, his = rows(range(21, 200), "clerk"), rows(range(200, 201))
+    gate.waiters.renew(0, hers + his, to_the_end=True)
+    assert gate.review(0, held, [], {each.id for each in held}, lambda _: True).start == his
+    assert gate.prospect(rows(range(201, 202))[0]) is None
+    assert gate.prospect(rows(range(201, 202), "clerk")[0])
+
+
+def test_bulk_work_that_is_held_back_gives_its_places_to_a_lawyer() -> None:
+    gate, held = Model(max_sessions=10).gate, rows(range(1, 11), "clerk", tier=Tier.BULK, owner="c")
+    gate.waiters.renew(0, lawyer := rows(range(11, 12)), to_the_end=True)
+    assert gate.review(0, held, [], {each.id for each in held}, lambda _: True) == (lawyer, held)
+
+
+def test_sessions_that_await_a_firm_hold_no_place_and_count_in_the_queue() -> None:
+    gate, paused = Model(max_sessions=3).gate, rows(range(1, 4), "ada", roster="old", owner="c")
+    new = rows(range(9, 10))
+    gate.waiters.renew(
+        0, rows(range(4, 6), "ada", roster="old") + rows(range(6, 9), roster="old") + new, to_the_end=True
+    )
+    assert gate.review(0, paused, [], (), lambda roster: roster == "r").start == new
+    assert gate.company(paused[0]) == (5, 8)
+    gate.arrive(replace(paused[0], id="late", owner=None))
+    assert gate.company(paused[0]) == (6, 9)
+
+
+def test_an_hour_with_no_commit_changes_no_estimate_and_promises_none() -> None:
+    model = Model(max_sessions=10)
+    waiter = [model.submit(length=8000) for _ in range(11)][-1].row.id
+    model.run(4)
+    before, model.idle_s, model.step_s = model.gate.position(waiter), 1e12, 1.9
+    model.run(3600)
+    assert (during := model.gate.position(waiter)).wait_s < 2 * before.wait_s
+    assert (before.is_moving, during.is_moving) == (True, False)
+
+
+def test_no_wait_is_promised_in_a_line_that_stands() -> None:
+    model = Model(max_sessions=50)
+    waiter = [model.submit(length=8000) for _ in range(51)][-1].row.id
+    model.run(60)
+    assert not model.gate.position(waiter).is_moving
