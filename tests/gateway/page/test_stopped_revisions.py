@@ -65,6 +65,11 @@ def test_no_stop_doubles_drops_or_glues_text(revision: str, gap: str) -> None:
             assert least <= got.count(phrase) <= most, (phrase, new[:end], accepted)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-42: so far, a move reads like a drop")
+def test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other() -> None:
+    assert all(sentence in cut_off(CLAUSE, f"{A} {G} {B[:20]}").accepted() for sentence in SENTENCES)
+
+
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
     body = {"messages": msgspec.to_builtins(lay_out("revise", old, "Shorten it")), **more}
     session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]

@@ -39,11 +39,12 @@ async def export(request: web.Request) -> web.Response:
     changes: Redline | None = None
     if whole_number("tracked", request.query.get("tracked", "0"), 0, 1):
         changes = await asyncio.to_thread(redline, session, record.text, whole=whole)
-    digits = session.id.rpartition("_")[2][:8]
+    digits = session.id.rpartition("_")[2]
+    name = f"clause-{digits[:8]}{digits[24:]}.docx"  # The ids of a batch's lines differ only after 24.
     return web.Response(
         body=await asyncio.to_thread(word.document, session, user.name, record, changes),
         content_type=word.CONTENT_TYPE,
-        headers={"Content-Disposition": f'attachment; filename="clause-{digits}.docx"'},
+        headers={"Content-Disposition": f'attachment; filename="{name}"'},
     )
 
 

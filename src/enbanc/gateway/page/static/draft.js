@@ -223,7 +223,8 @@ export class Draft {
     const path = sessionPath(id, `/export.docx?tracked=${Number(isRevision(session))}`);
     const file = await this.#api.read(path, { kind: "blob" });
     const href = URL.createObjectURL(file);
-    element("a", { href, download: `clause-${id.split("_").pop().slice(0, 8)}.docx` }).click();
+    const digits = id.split("_").pop();
+    element("a", { href, download: `clause-${digits.slice(0, 8)}${digits.slice(24)}.docx` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
 

@@ -207,7 +207,8 @@ export class Masking {
     say(byId("masking-problem"), hidNothing(masking), "wait");
     // A release goes with its words, or it would be saved in whichever matter the form is next used for.
     const { hide, release } = this.#choices;
-    const inUse = release.filter((term) => sent.includes(term));
+    const typed = outgoing(this.#request() || {}) ?? ""; // Another name inside a released one stays hidden.
+    const inUse = release.filter((term) => sent.includes(term) || typed.includes(term));
     if (masking && inUse.length < release.length) this.#set({ hide, release: inUse });
     this.#onShown();
   }
