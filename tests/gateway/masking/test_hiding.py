@@ -171,9 +171,10 @@ def test_a_found_name_needs_its_capital_only_if_it_is_an_ordinary_word() -> None
 @pytest.mark.parametrize(
     ("terms", "expected"),
     [
-        (Terms(release=("Ida Marlowe",)), "Ida Marlowe and [Person 1]"),
+        (Terms(release=("Ida Marlowe",)), "Ida [Person 1] and [Person 1-2]"),
+        (Terms(release=("Ida Marlowe", "Marlowe")), "Ida Marlowe and [Person 1]"),
         (Terms(release=("Marlowe",)), "[Person 1] and [Person 2]"),
-        (Terms(hide=("Ida",), release=("Ida Marlowe",)), "[Person 1] Marlowe and [Person 2]"),
+        (Terms(hide=("Ida",), release=("Ida Marlowe", "Marlowe")), "[Person 1] Marlowe and [Person 2]"),
     ],
 )
 def test_a_release_frees_the_whole_name_and_no_other(terms: Terms, expected: str) -> None:

@@ -27,6 +27,16 @@ async def test_she_is_told_of_a_term_that_hides_nothing(page: Page, rig: Rig) ->
     await expect(page.locator("#draft-problem")).to_contain_text("Nothing was hidden for “Kestrel”")
 
 
+async def test_a_chip_with_a_verb_in_it_releases_only_the_verb(page: Page, rig: Rig) -> None:  # noqa: F811
+    await sign_in(page, rig.url, rig.user.key)
+    text = "Ban Quillon from subcontracting. The supplier is Quillon Widgets Ltd. Audit Quillon once a year"
+    await page.get_by_label("Opening words").fill(text)
+    await page.locator("#masks button", has_text="Ban Quillon").click()
+    await expect(page.locator("#outgoing")).to_contain_text("Ban ")
+    await expect(page.locator("#outgoing")).not_to_contain_text("Quillon")
+    await expect(page.locator("#outgoing")).to_contain_text("Audit [")
+
+
 @pytest.mark.parametrize("again", ["Try another seed", "Edit and continue"])
 async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, again: str) -> None:  # noqa: F811
     await sign_in(page, rig.url, rig.user.key)

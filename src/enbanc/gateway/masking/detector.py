@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import time
-from collections.abc import Callable, Hashable, Sequence, Sized
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence, Sized
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -14,9 +14,11 @@ from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.masking.cache import Cache
 from enbanc.masking.detect import recogniser
 from enbanc.masking.detect.excerpts import Readings
-from enbanc.masking.detect.finding import candidate_keys, find
+from enbanc.masking.detect.finding import REST, candidate_keys, find
 from enbanc.masking.detect.passages import passages
+from enbanc.masking.detect.reading import Found
 from enbanc.masking.match.links import links
+from enbanc.masking.match.parties import Named
 from enbanc.masking.match.words import Ordinary
 
 _Given = TypeVar("_Given")
@@ -38,13 +40,19 @@ class Detector:
         self._failed_at: float | None = None
 
     async def terms(
-        self, user: str, text: str, public: int = 0, searched: Callable[[int], None] = lambda _: None
+        self,
+        user: str,
+        text: str,
+        public: int = 0,
+        searched: Callable[[int], None] = lambda _: None,
+        earlier: Mapping[str, str] = {},
     ) -> dict[str, str]:
         """The kind of each term that is found past the first `public` characters. Those are only context.
 
-        `searched` is told of each further number of characters that are done.
+        `searched` is told of each further number of characters that are done. `earlier` has the terms
+        that were found before this text.
         """
-        model, terms, named = await self._model(), dict[str, str](), dict[int, int]()
+        model = await self._model()
         cut, is_long = await asyncio.to_thread(_digested, text, public), len(text) - public > _JOB
         async with self._turns.setdefault((user, is_long), asyncio.Lock()):
             tasks = [(digest, passage, len(passage)) for _, passage, digest in cut]
@@ -54,12 +62,13 @@ class Detector:
                 familiar = None if offset < public + _READ_WHOLE else known
                 searches.append(((digest, hash(familiar)), (passage, familiar), len(passage)))
             found = await self._each(user, is_long, searches, lambda some: find(some, model), searched)
-        for (offset, passage, _), own in zip(cut, found, strict=True):
-            for start, end, kind in own:
-                if offset + end > public:
-                    terms.setdefault(passage[start:end], kind)
-                    if kind != "Website":
-                        named[offset + start] = offset + end
+        spans = (
+            (offset + start, offset + end, kind)
+            for (offset, _, _), own in zip(cut, found, strict=True)
+            for start, end, kind in own
+            if offset + end > public
+        )
+        terms, named = await asyncio.to_thread(_terms, text, spans, Named(model.is_ordinary, earlier.items()))
         for start, end in await asyncio.to_thread(list, links(text, model.is_ordinary, named)):
             if end > public:
                 terms.setdefault(text[start:end], "Website")
@@ -115,6 +124,21 @@ class Detector:
                 structlog.get_logger().error("names cannot be masked", reason=str(error))
             message = "the gateway lacks the model that finds names; its log says why"
             raise ApiError(503, "masking_unavailable", message, "mask", retry_after=_RETRY_S) from None
+
+
+def _terms(text: str, spans: Iterable[Found], parties: Named) -> tuple[dict[str, str], dict[int, int]]:
+    """Each term's kind, and where those that are no websites start and end."""
+    terms, places, replaced = dict[str, str](), dict[int, int](), False
+    for start, end, found_as in spans:
+        term = text[start:end]
+        kind = None if replaced else parties.kind_of(term) if found_as == REST else found_as
+        replaced = found_as == REST and kind is not None
+        if kind and term not in terms:
+            terms[term] = kind
+            parties.add(term, kind)
+        if kind and kind != "Website":
+            places[start] = end
+    return terms, places
 
 
 def _digested(text: str, public: int) -> list[tuple[int, str, bytes]]:

@@ -71,6 +71,10 @@ class Context:
     def names_in(self, scopes: Iterable[str]) -> dict[str, str]:
         return {term: kind for name in scopes for term, kind in self.scope(name).detected.items()}
 
+    def known(self) -> dict[str, str]:
+        """The terms that are hidden in its next prompt whatever that has."""
+        return self.detected | self.sources.found | self.names_in([*self.further, self.own])
+
     def revisions(self, *, choosing: bool = False) -> dict[str, int | None]:
         """Of the scopes that its sessions refer to."""
         is_stored = is_matter(self.own) or self.own in self.sources.scopes or self.scope(self.own).revision
@@ -151,7 +155,7 @@ class Masker:
         context.read = read
 
     async def detect(
-        self, new: NewSession, request: SessionRequest, progress: Progress
+        self, new: NewSession, request: SessionRequest, progress: Progress, known: Mapping[str, str] = {}
     ) -> tuple[dict[str, str], list[int]]:
         """The terms in its texts, and how many characters at the start of each are published."""
         if not isinstance(request.prompt, str):
@@ -161,9 +165,10 @@ class Masker:
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
         progress.searched, progress.length = public, len(first) + sum(map(len, others))
-        found = await self.detector.terms(new.user, first, public, progress.add)
+        found = await self.detector.terms(new.user, first, public, progress.add, known)
         for part in others:
-            for term, kind in (await self.detector.terms(new.user, part, 0, progress.add)).items():
+            more = await self.detector.terms(new.user, part, 0, progress.add, {**found, **known})
+            for term, kind in more.items():
                 found.setdefault(term, kind)
         return found, [*[0] * at, public]
 

@@ -118,7 +118,7 @@ class Drafts:
 
         masking = context if context and context.masked else None
         new = await advising(tokenize(request, masking is not None))
-        detected = masking and await self.masker.detect(new, request, masking.progress)
+        detected = masking and await self.masker.detect(new, request, masking.progress, masking.known())
         if masking and detected:
             masking.detected = detected[0] | masking.detected
         last: Finished = new, None

@@ -7,11 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from enbanc.domain.spelling import View, plain
 from enbanc.masking.detect.addresses import addresses
 from enbanc.masking.detect.excerpts import candidates
-from enbanc.masking.detect.names import names
+from enbanc.masking.detect.names import after_a_verb, names
 from enbanc.masking.detect.numbers import numbers
 from enbanc.masking.detect.patterns import DETAILS, EMAIL
 from enbanc.masking.detect.reading import Found, Reading, tokens_of
 from enbanc.masking.detect.recogniser import Recogniser
+
+REST = "Rest"
+"""As a kind: the next name without its first word. It takes that name's place if it is a known party."""
 
 _ENDNOTE_MARK = re.compile(r"[ⁱᵛˣ]{1,8}(?!\w)")
 """As Word numbers them. It is no part of the name before it."""
@@ -44,7 +47,10 @@ def _found(view: View, reading: Reading) -> list[Found]:
     )
     found += reading.take(list(addresses(reading, [name.found for name in names(reading) if name.sure])))
     found += reading.take(numbers(reading))
-    found += [name.found for name in names(reading)]
+    for name in names(reading):
+        if rest := after_a_verb(reading, name):
+            found.append((rest, name.found[1], REST))
+        found.append(name.found)
     return [(*view.original(start, end), kind) for start, end, kind in found]
 
 

@@ -19,6 +19,7 @@ from enbanc.masking.detect.sentences import (
     is_bare_command,
     is_command,
     keeps_its_stop,
+    may_be_command,
     opens_a_sentence,
 )
 from enbanc.masking.match.words import (
@@ -72,6 +73,8 @@ _BEFORE_A_NUMBER = re.compile(r"(?i)(?: (?:no|number|registration|ref|id|code))?
 _BEFORE_A_TERM = re.compile(r"\b(?:[Tt]he|an?|any|all|its) \Z")
 _OPENING_PHRASE = re.compile(r"\b(?:After|Before|During|On|Throughout|Under) th(?:e|is) \Z")
 _BEFORE_A_ROLE = re.compile(r"\b(?:an?|any|each|every|(?<!known )(?<!trading )as the) \Z")
+_CLAUSE = re.compile(r" (?:clause|provision)s?\b")
+"""What follows a clause's subject, as in a Modern Slavery clause."""
 _NUMBERS = ("Identifier", "Phone")
 _OF_A_PLACE = re.compile(r"(?i)\b(?:laws?|courts?|union|company|government)\b")
 """What a place's name may go with and name no party, as in New York Law."""
@@ -113,6 +116,17 @@ def names(reading: Reading) -> Iterator[Name]:
                 start = van.start() if (van := _LEADING.search(text, max(0, start - 12), start)) else start
                 end = trail.end() if (trail := _TRAILING.match(text, end)) else end
             yield Name((start, reading.closed(start, end), kind), sure)
+
+
+def after_a_verb(reading: Reading, name: Name) -> int | None:
+    """Where the rest of it starts, if its first word may be an instruction's verb."""
+    start, end, _ = name.found
+    at = reading.index(start)
+    words = [word for word in reading.words[at : at + 2] if word.end <= end]
+    introduced = _PERSON_BEFORE.search(reading.before(start)) or _PARTY_AFTER.match(reading.flat, end)
+    if len(words) < 2 or words[0].start != start or words[1].gap != " " or introduced:
+        return None
+    return words[1].start if may_be_command(reading, words[0], end) else None
 
 
 def _in_lower_case(reading: Reading) -> Iterator[Name]:
@@ -197,7 +211,10 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
     if not telling and fits and previous not in _NOT_BEFORE_A_NAME and chance >= _CERTAIN:
         return kind, True
     is_role = _BEFORE_A_ROLE.search(before) and ends_a_phrase(reading, run[-1])
-    if not own or (is_role and all(is_common(word.text) for word in run)):
+    is_subject = _CLAUSE.match(reading.flat, end) and (len(run) > 1 or previous in ("a", "an"))
+    if not own or (
+        (is_role or (is_subject and not (is_person or is_body))) and all(is_common(word.text) for word in run)
+    ):
         return None
     if len(run) == 1 and is_bare_command(reading, run[0]):
         return None

@@ -44,5 +44,6 @@ DETAILS = {
         rf"{_CURRENCY} ?{_FIGURE}{_UP_TO}{{0,4}}(?: {_MONEY})?"
         rf"|\b{_FIGURE}(?:{_JOIN}{_FIGURE}){{0,4}} ?(?:{_MONEY}|{_CURRENCY}(?! ?\d|\w))"
         rf"|\b{_NUMBER}(?:(?: |{_JOIN}){_NUMBER}){{0,24}} (?:and \w\w/100 )?{_MONEY}"
+        rf"(?: \({_FIGURE}\))?"
     ),
 }

@@ -88,6 +88,23 @@ def is_command(reading: Reading, first: Word, end: int) -> bool:
     )
 
 
+def may_be_command(reading: Reading, first: Word, end: int) -> bool:
+    """Whether a name's first word is a verb, should the rest prove to be a known party."""
+    return (
+        first.text.istitle()
+        and opens_a_sentence(reading, first)
+        and is_base_verb(first.text)
+        and not has_a_verb_next(reading, end)
+        and not _is_given_name(reading, first.text)
+    )
+
+
+def _is_given_name(reading: Reading, word: str) -> bool:
+    """Beside a name the model takes any word for part of it. Apart from that, it tells Mark from Ban."""
+    _, guess, _ = reading.model.guess(["Ask", word, "."], [range(3)])
+    return guess.kind == "PER" and guess.chance > 0.6
+
+
 def has_a_verb_next(reading: Reading, end: int) -> bool:
     """Whether one such as "shall" or "pays" follows what ends there."""
     after = re.match(r"\.? ([a-z]+)", reading.flat[end : end + 30])

@@ -116,7 +116,8 @@ def _spans(
 ) -> tuple[list[list[_Span]], set[str], set[str]]:
     """What to hide in each text from its start on, her terms that did so, and the others that did.
 
-    Inside a released term only amounts are freed, and those of its own short forms that are not masked alone.
+    Inside a released term only amounts are freed, and those of its own short forms that are not masked alone
+    and stand for no other name.
     """
     texts, released = search.texts, set(map(term_key, terms.release))
     inherited = {**source.found, **{mask.text: kind_of(mask.placeholder) for mask in source.masks}}
@@ -147,7 +148,9 @@ def _spans(
                 inside.append((number, (start, end, kind), term))
     if inside:
         alone = {text[a:b] for text, own in zip(texts, spans, strict=True) for a, b, _ in _merged(own)}
-        own_forms -= set(map(term_key, alone))
+        others = (term for term, key in keys.items() if key not in released and key not in own_forms)
+        theirs = [form for term in others for form in ShortForms(ordinary).of(term, kinds[term])]
+        own_forms -= set(map(term_key, (*alone, *theirs)))
     for number, span, term in inside:
         if keys[term] not in own_forms:
             spans[number].append(span)

@@ -1,0 +1,56 @@
+"""An instruction keeps its own words beside a party's name. With the real model."""
+
+from typing import Any
+
+import pytest
+
+from tests.gateway.rig import Rig
+
+pytestmark = pytest.mark.heavy
+DEED = "This deed is between Quillon Widgets Ltd and Marlowe Foods Inc.\n\n"
+
+
+async def sent(rig: Rig, prompt: str, **fields: Any) -> str:
+    return (await rig.user.call("POST", "/v1/masks", json={"prompt": prompt, **fields}))["prompt"]
+
+
+async def test_a_party_that_is_named_already_takes_no_verb_with_it(rig: Rig) -> None:
+    for text in (
+        "Draft Marlowe's payment obligations.",
+        "Ban Quillon from subcontracting",
+        "Price Quillon's services by the hour",
+        "Audit Marlowe Foods once a year",
+        "Fund Quillon until completion",
+        "Debit Marlowe for each late delivery",
+    ):
+        right = text.replace("Quillon", "[Party 1-2]").replace(" Foods", "").replace("Marlowe", "[Party 2-2]")
+        assert (await sent(rig, DEED + text)).endswith(f"\n\n{right}")
+
+
+async def test_nor_does_one_that_its_matter_or_parent_names(rig: Rig) -> None:
+    await sent(rig, ".")
+    for place in {"parent": await rig.user.create(DEED, matter="Sale", mask=True)}, {"matter": "Sale"}:
+        assert (await sent(rig, "Ban Quillon from subcontracting", **place)).startswith("Ban [Party 1")
+
+
+async def test_a_namesake_is_still_hidden_whole(rig: Rig) -> None:
+    for text in "Mark Marlowe to sign.", "Bill Marlowe's shares", "Target Quillon shall pay.", "Sue Quillon":
+        assert text.split()[0] not in await sent(rig, DEED + text)
+
+
+async def test_releasing_a_swallowed_verb_does_not_send_the_name(rig: Rig) -> None:
+    text, mask = "Ban Quillon from subcontracting.\n\n", {"release": ["Ban Quillon"]}
+    assert "Ban" not in await sent(rig, text + DEED)
+    for prompt in text + DEED, DEED + text:
+        got = await sent(rig, prompt, mask=mask)
+        assert "Ban [P" in got and "Quillon" not in got
+
+
+async def test_a_clauses_subject_is_no_party(rig: Rig) -> None:
+    for subject in "Most Favoured Nation", "Modern Slavery", "Drag Along":
+        assert (await sent(rig, f"{DEED}Draft a {subject} clause.")).endswith(f"Draft a {subject} clause.")
+    assert "Zentara" not in await sent(rig, "Draft a Zentara Marine clause.")
+
+
+async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:
+    assert await sent(rig, "pay two hundred and fifty thousand dollars (250,000) now") == "pay [Amount 1] now"
