@@ -6,10 +6,12 @@ releases and deletes at random, by every route, and the queue is let go.
 
 import contextlib
 import random
+import signal
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,6 +23,7 @@ from enbanc.forest import varint
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
 from enbanc.models.standins import standin_tokenizer
+from enbanc.store import open_store
 from tests.gateway.batches.desk import line
 from tests.gateway.masking.test_on_the_wire import TAPPED
 from tests.gateway.rig import Client, until
@@ -30,6 +33,7 @@ pytestmark = pytest.mark.heavy
 OWN, NAME, COMPANY = ["elk", "kite"], "Lantern", "Lantern Holdings Ltd"
 """Detection finds only the last."""
 ROUTES = "sessions", "prefills", "responses", "chat/completions", "completions", "batches"
+_tokenizer = cache(standin_tokenizer)
 _PLACES, _ROUNDS, _STEPS = 4, 5, 10
 
 
@@ -191,6 +195,10 @@ def tapped(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Cluster, 
                 twin.terminate()
 
 
+def is_in(tap: Path, words: str) -> bool:
+    return varint.pack(np.array(_tokenizer().encode(words)[1:])) in tap.read_bytes()
+
+
 async def play(lawyer: Lawyer, other: Client, received: Callable[[str], bool]) -> list[Draft]:
     """One round. Returns its drafts, once they have ended."""
     blocking = [await other.create(max_tokens=3000, ignore_eos=True) for _ in range(_PLACES)]
@@ -212,10 +220,8 @@ async def play(lawyer: Lawyer, other: Client, received: Callable[[str], bool]) -
 
 
 async def test_no_history_gets_a_hidden_term_to_a_firm(tapped: tuple[Cluster, Path]) -> None:
-    (cluster, tap), tokenizer, drafts = tapped, standin_tokenizer(), list[Draft]()
-
-    def received(words: str) -> bool:
-        return varint.pack(np.array(tokenizer.encode(words)[1:])) in tap.read_bytes()
+    (cluster, tap), drafts = tapped, list[Draft]()
+    received = partial(is_in, tap)
 
     async def both_serve() -> bool:
         servers = (await admin.get("/v1/admin/status"))["firms"][0]["servers"]
@@ -242,3 +248,30 @@ async def test_no_history_gets_a_hidden_term_to_a_firm(tapped: tuple[Cluster, Pa
     for term in (*OWN, NAME):
         assert sum(term in each.secrets for each in arrived) >= 10, "too little was checked"
         assert any(received(each.phrase(term)) for each in arrived), "the tap would not have shown it"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-49: it trusts a gateway's old copy")
+async def test_a_coordinator_that_wakes_sends_no_withdrawn_prompt(tapped: tuple[Cluster, Path]) -> None:
+    """The session fails as it does after a Hide at another gateway, whose word of that comes late."""
+    (cluster, tap), prompts = tapped, []
+    async with (
+        aiohttp.ClientSession() as http,
+        await open_store(next(cluster.directory.rglob("*.db"))) as store,
+    ):
+        user = Client(http, cluster.url, cluster.manifest.user_key)
+
+        async def arrives(words: str) -> None:
+            session = await user.create(words, max_tokens=3000, ignore_eos=True)
+            await until(lambda: is_in(tap, words))
+            await user.call("POST", f"/v1/sessions/{session}/cancel")
+
+        for number in range(8):
+            await arrives(f"{number} came before the pause")
+            prompts.append(f"{number} was withdrawn in the pause")
+            cluster.signal("coordinator-0", signal.SIGSTOP)
+            try:
+                await store.unstarted.fail([await user.create(prompts[-1])], "withdrawn")
+            finally:
+                cluster.signal("coordinator-0", signal.SIGCONT)
+        await arrives("This came after the pauses")
+    assert [each for each in prompts if is_in(tap, each)] == []

@@ -33,8 +33,10 @@ async def test_a_chip_with_a_verb_in_it_releases_only_the_verb(page: Page, rig: 
     await page.get_by_label("Opening words").fill(text)
     await page.locator("#masks button", has_text="Ban Quillon").click()
     await expect(page.locator("#outgoing")).to_contain_text("Ban ")
-    await expect(page.locator("#outgoing")).not_to_contain_text("Quillon")
-    await expect(page.locator("#outgoing")).to_contain_text("Audit [")
+    new = await rig.store.sessions.get(await press(page, "Start drafting"))
+    assert new.masking.prompt == text.replace("Quillon Widgets Ltd", "[Party 1-2]").replace(
+        "Quillon", "[Party 1]"
+    )
 
 
 @pytest.mark.parametrize("again", ["Try another seed", "Edit and continue"])

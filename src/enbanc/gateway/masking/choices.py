@@ -11,17 +11,35 @@ A release speaks only for the lines of drafts that it was made in. Where it meet
 masked, the name stays masked, by a Hide in the request's own scope.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass
 
 from enbanc.domain.masks import MAX_TERMS, Terms
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import term_key
+from enbanc.masking.detect.reading import WORD
 from enbanc.store.tables.scopes import NEW, Choice
 
 MOST_INHERITED = 10_000
+_LONGEST_NAME = 12
+"""Words."""
 _UNCHOSEN = Choice(())
 _LINES_NOTED = 20
 """By one release. In a line that it has forgotten, the name is masked again."""
+
+
+@dataclass
+class Line:
+    """Drafts whose words a request has."""
+
+    name: str
+    matter: str
+    """Its scope, if they have one."""
+    scopes: Sequence[str]
+    hidden: dict[str, str]
+    """The kind of each term that they hid."""
+    released: set[str]
+    """The keys of those that all of them released."""
 
 
 class Choices:
@@ -53,22 +71,22 @@ class Choices:
             self._own[key] = Choice(kept.spellings, kept.hidden_at, own.ended | ended)
             self._asked.add(key)
 
-    def heed(
-        self, line: str, scopes: Collection[str], masked: Callable[[], Iterable[str]], inherited: Set[str]
-    ) -> None:
+    def heed(self, line: Line, masked: Callable[[], Iterable[str]], inherited: Set[str]) -> None:
         """Keeps hidden what a line has `masked`, unless she released it there or in continuing it."""
-        foreign = {
-            key
-            for key in self._own.keys() | (self._further.keys() & inherited)
-            if not (self._is_released_for(key, line, scopes) or self._standing(key))
-        }
-        for term in masked() if foreign else ():
-            if (key := term_key(term)) in foreign and key in self._asked:
-                own = self._own[key]
-                noted = [*(name for name, hide in own.ended.items() if not hide), line][-_LINES_NOTED:]
-                self._own[key] = Choice(own.spellings, 0, _ended_hides(own) | dict.fromkeys(noted, 0))
-            elif key in foreign:
-                self.hide([term], anew=False)
+        chosen = sorted(self._own.keys() | (self._further.keys() & inherited))
+        foreign = [key for key in chosen if not (self._is_released_for(key, line) or self._standing(key))]
+        theirs = set(map(term_key, masked() if foreign else ()))
+        for key in foreign:
+            release = next(each for each in self._held(key).values() if not each.hidden_at)
+            if theirs.isdisjoint(_keys_within(release.spellings[0])):
+                continue
+            if key in self._asked:
+                noted = [*(name for name, hide in release.ended.items() if not hide), line.name][
+                    -_LINES_NOTED:
+                ]
+                self._own[key] = Choice(release.spellings, 0, _ended_hides(release) | dict.fromkeys(noted, 0))
+            else:
+                self.hide(release.spellings, anew=False)
 
     def hide(self, terms: Iterable[str], *, anew: bool = True) -> None:
         """Every spelling is kept. Without `anew`, a Hide that stands keeps its version."""
@@ -102,9 +120,14 @@ class Choices:
         """All of its own scope's, unless they are as they were."""
         return None if self._own == self._before else list(self._own.values())
 
-    def _is_released_for(self, key: str, line: str, scopes: Collection[str]) -> bool:
-        held = {**self._further.get(key, {}), self._scope: self._own.get(key)}
-        return any(x and not x.hidden_at and (at in scopes or line in x.ended) for at, x in held.items())
+    def _held(self, key: str) -> dict[str, Choice]:
+        return ({self._scope: self._own[key]} if key in self._own else {}) | self._further.get(key, {})
+
+    def _is_released_for(self, key: str, line: Line) -> bool:
+        """A scope that the line only quoted has no say in it, unless she now writes there."""
+        trusted = line.matter, self._scope if self._scope in line.scopes else None
+        releases = ((scope, each) for scope, each in self._held(key).items() if not each.hidden_at)
+        return key in line.released or any(scope in trusted or line.name in x.ended for scope, x in releases)
 
     def _standing(self, key: str) -> list[str]:
         own = self._own.get(key, _UNCHOSEN)
@@ -120,6 +143,13 @@ def require_few(terms: int) -> None:
     if terms > MOST_INHERITED:
         limit = f"{MOST_INHERITED:,} masked terms"
         raise RequestError(f"the sessions that this one takes its words from can have {limit}", "mask")
+
+
+def _keys_within(term: str) -> set[str]:
+    """Its own, and those of the short forms that it may have: its first words, and each word."""
+    words = WORD.findall(term)[:_LONGEST_NAME]
+    starts = (term[: word.end()] for word, _ in zip(WORD.finditer(term), words, strict=False))
+    return {term_key(each) for each in (term, *words, *starts) if each == term or not each[-1].isdigit()}
 
 
 def _ended_hides(choice: Choice) -> dict[str, int]:

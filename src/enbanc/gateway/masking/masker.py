@@ -15,7 +15,7 @@ from enbanc.domain.request import Overlong, RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
-from enbanc.gateway.masking.choices import Choices, require_few
+from enbanc.gateway.masking.choices import Choices, Line, require_few
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.previews import Progress
 from enbanc.gateway.masking.sources import Sources, no_such_parent
@@ -84,13 +84,13 @@ class Context:
     def chosen(self, forms: ShortForms) -> Choices:
         """The choices of its scopes, with all that it changes."""
 
-        def masked(scopes: Iterable[str], hidden: Mapping[str, str]) -> dict[str, str]:
-            return forms.added_to((), {**self.names_in(scopes), **hidden}.items())
+        def masked(line: Line) -> dict[str, str]:
+            return forms.added_to((), (self.names_in(line.scopes) | line.hidden).items())
 
         choices = self.released()
         choices.hide(map(str.strip, self.asked.hide))
-        for line, scopes, hidden in [*self.sources.lines(), ("", [self.own], {})]:
-            choices.heed(line, scopes, partial(masked, scopes, hidden), self.sources.chosen)
+        for line in *self.sources.lines.values(), Line("", self.own, [self.own], {}, set()):
+            choices.heed(line, partial(masked, line), self.sources.chosen)
         return choices
 
     def hiding(self) -> Change:
@@ -241,7 +241,7 @@ class Masker:
 
 def unmasked(new: NewSession, context: Context) -> Masked:
     """It hides nothing, but passes on to its continuations all that its sources hide."""
-    hidden = {term: kind for _, _, its in context.sources.lines() for term, kind in its.items()}
+    hidden = {term: kind for line in context.sources.lines.values() for term, kind in line.hidden.items()}
     return Masked(replace(new, absent_names=tuple(hidden.items())), Change(context.revisions()))
 
 

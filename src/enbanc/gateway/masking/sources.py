@@ -1,18 +1,19 @@
 """What a new session takes over from the sessions whose words it has: its parent, and those it refers to."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from enbanc.domain.masks import LABEL, Mask
-from enbanc.domain.request import RequestError
+from enbanc.domain.request import ConversationRequest, RequestError, SessionRequest
 from enbanc.domain.session import Transcript
 from enbanc.domain.spelling import term_key
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking import choices
+from enbanc.gateway.masking.choices import Line
 from enbanc.masking.match.placeholders import kind_of
-from enbanc.store.tables.scopes import digest
+from enbanc.store.tables.scopes import digest, matter_key
 
 _MOST_SCOPES = 1000
 _LINES_A_TERM = 20
@@ -36,9 +37,8 @@ class Sources:
     sessions: list[str] = field(default_factory=list)
     scopes: list[str] = field(default_factory=list)
     """Of them all, nearest first."""
-    _hidden: dict[tuple[str, ...], dict[str, str]] = field(default_factory=dict)
-    """What those with the same scopes hid, and did not release."""
-    _without_scopes: list[str] = field(default_factory=list)
+    lines: dict[tuple[str, ...], Line] = field(default_factory=dict)
+    """Sources with the same matter and scopes are of one line."""
 
     def add(self, draft: Transcript, scopes: Sequence[str], tokenizer: Tokenizer) -> None:
         session = draft.session
@@ -62,25 +62,37 @@ class Sources:
             }
             found = built | found | {mask.text: kind_of(mask.placeholder) for mask in masking.masks}
         self.found |= found
-        # An unmasked session only passes names on, so its scopes' releases were never weighed against them.
-        line = tuple(scopes) if masking else ()
-        if hidden := {term: found[term] for term in found if not released or term_key(term) not in released}:
-            self._hidden.setdefault(line, {}).update(hidden)
-            self._without_scopes += [session.id] * (not line)
-        self._hidden.setdefault(tuple(scopes), {})
+        hidden = {term: found[term] for term in found if not released or term_key(term) not in released}
+        if masking:
+            matter = matter_key(session.matter) if session.matter else ""
+            self._join(Line(digest(tuple(scopes) or session.id), matter, scopes, hidden, released))
+        else:  # It brought its scopes together without weighing one's releases against another's names.
+            for scope in scopes:
+                self._join(Line(digest((scope,)), scope, [scope], {}, set()))
+            if hidden:
+                self._join(Line(digest(session.id), "", [], hidden, set()))
         self._require_few()
 
-    def lines(self) -> Iterator[tuple[str, Sequence[str], Mapping[str, str]]]:
-        """Sources with the same scopes are of one line. Gives its name, those scopes, and what it hid."""
-        for scopes, hidden in self._hidden.items():
-            yield digest(scopes or min(self._without_scopes, default="")), scopes, hidden
+    def _join(self, new: Line) -> None:
+        line = self.lines.setdefault((new.matter, *new.scopes), new)
+        line.name = min(line.name, new.name)
+        line.hidden |= new.hidden
+        line.released &= new.released
 
     def _require_few(self) -> None:
         choices.require_few(len(self.found) + len(self.chosen))
-        choices.require_few(sum(len(x) + len(its) for x, its in self._hidden.items()) // _LINES_A_TERM)
+        choices.require_few(
+            sum(len(x.scopes) + len(x.hidden) + len(x.released) for x in self.lines.values()) // _LINES_A_TERM
+        )
         if len(self.scopes) >= _MOST_SCOPES:
             message = f"a session can descend from {_MOST_SCOPES:,} matters and families; send its text anew"
             raise RequestError(message, "mask")
+
+
+def named_by(request: SessionRequest) -> list[str]:
+    """Its sources, nearest first."""
+    referred = request.referred if isinstance(request, ConversationRequest) else ()
+    return list(dict.fromkeys(filter(None, (request.parent, request.mask_like, *reversed(referred)))))
 
 
 def no_such_answer(session: str) -> ApiError:

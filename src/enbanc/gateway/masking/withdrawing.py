@@ -30,10 +30,10 @@ class Withdrawals:
     def __init__(self, store: Store, detector: Detector, closed: Callable[[str], None]) -> None:
         self._store, self._detector, self._closed = store, detector, closed
 
-    async def after_hide(self, session: Session, terms: Sequence[str]) -> None:
+    async def after_hide(self, session: Session, terms: Sequence[str], sources: Collection[str]) -> None:
         """`session` came with Hides of these terms. A batch may repeat them in every line."""
         cache, key = self._detector.cache, ("lacking", digest(terms))
-        waiting = await self._store.unstarted.before(session.id)
+        waiting = await self._store.unstarted.before(session.id, sources)
         checked: set[int] = cache.get(session.user, key) or set()
         if doubtful := [name for name in waiting if hash(name) not in checked]:
             shows = partial(

@@ -25,7 +25,7 @@ from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context, Masker, unmasked
-from enbanc.gateway.masking.sources import Sources, no_such_answer, no_such_parent
+from enbanc.gateway.masking.sources import Sources, named_by, no_such_answer, no_such_parent
 from enbanc.gateway.starting import overlong
 from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
@@ -137,7 +137,7 @@ class Drafts:
     async def _sources(self, user: User, request: SessionRequest) -> Sources:
         sources = Sources()
         referred = request.referred if isinstance(request, ConversationRequest) else ()
-        names = dict.fromkeys(filter(None, (request.parent, request.mask_like, *referred)))
+        names = named_by(request)
         scopes = await self._store.scopes.of(names)
         for name in names:
             draft = await self._store.sessions.read(name, 0, Detail.MASKING)

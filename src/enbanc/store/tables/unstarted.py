@@ -9,16 +9,23 @@ class Unstarted:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def before(self, session: str) -> list[str]:
-        """Those that were saved before it and refer to its own scope, oldest first."""
+    async def before(self, session: str, sources: Collection[str]) -> list[str]:
+        """Those saved before it that are its `sources` or refer to its own scope, oldest first.
+
+        Nothing need link drafts with no matter, so if it has sources, any of those may be of its line.
+        """
         rows = await self._database.read(
-            f"""SELECT s.id, s.scopes, later.scopes FROM sessions AS later CROSS JOIN live
+            f"""SELECT s.id, s.matter, s.scopes, later.scopes FROM sessions AS later CROSS JOIN live
                 CROSS JOIN sessions AS s WHERE {same("later.id", "$1")} AND live.user_id = later.user_id
                 AND live.count = 0 AND live.number < later.number AND {same("s.id", "live.id")}
                 ORDER BY live.number""",
             session,
         )
-        return [name for name, scopes, its in rows if scopes and its.split(",")[0] in scopes.split(",")]
+        return [
+            name
+            for name, matter, scopes, its in rows
+            if name in sources or (sources and not matter) or (its and its.split(",")[0] in scopes.split(","))
+        ]
 
     async def of(self, users: Collection[str]) -> list[str]:
         sql = "SELECT id FROM live WHERE user_id IN (SELECT id FROM {batch}) AND count = 0 ORDER BY number"

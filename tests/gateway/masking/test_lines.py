@@ -1,0 +1,93 @@
+"""How far a release or a Hide reaches among related drafts and lines of a batch."""
+
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.gateway.batches.desk import line
+from tests.gateway.masking.office import Office, office_on
+
+NAME, ELK, HIDE = "Quillon Widgets Ltd", "The elk deal", {"hide": ["elk"]}
+
+
+@pytest.fixture
+async def office(tmp_path: Path) -> AsyncIterator[Office]:
+    async with office_on(tmp_path / "store.db") as made:
+        yield made
+
+
+async def test_a_matter_that_was_quoted_once_has_no_say_in_the_conversation(office: Office) -> None:
+    turn = await office.user.create(NAME, mask=True)
+    for mask in True, {"release": [NAME]}:
+        quoted = await office.user.create(NAME, matter="Sale", mask=mask)
+        turn = await office.user.create(NAME, parent=turn, mask_like=quoted)
+    assert await office.got(turn) == "[Party 1]"
+
+
+async def test_another_matters_release_does_not_uncover_a_short_form(office: Office) -> None:
+    await office.user.create(NAME, matter="Sale", mask={"release": [NAME]})
+    body = {"model": "enbanc", "prompt": ["Quillon pays", "Quillon Ltd"], "mask": True, "stream": True}
+    async with office.user.request("POST", "/v1/completions", json=body):
+        [parent] = [x for x in await office.open_sessions(3) if await office.got(x) == "[Party 1] pays"]
+    assert await office.sent(NAME, matter="Sale", parent=parent) == "[Party 1-2]"
+
+
+async def test_an_unmasked_step_does_not_carry_a_release_into_another_matter(office: Office) -> None:
+    await office.user.create(NAME, matter="Sale", mask={"release": [NAME]})
+    await office.user.create(NAME, matter="Lease", mask=True)
+    parent = await office.user.create(matter="Lease")
+    step = await office.user.create(matter="Sale", parent=parent, mask=False)
+    assert await office.sent(NAME, matter="Sale", parent=step) == "[Party 1]"
+
+
+async def test_a_release_in_a_chat_holds_for_its_later_turns(office: Office) -> None:
+    said: list[dict[str, str]] = []
+
+    async def turn(**fields: Any) -> str:
+        body = {"model": "enbanc", "stream": True, "messages": [*said, {"role": "user", "content": ELK}]}
+        async with office.user.request("POST", "/v1/chat/completions", json=body | fields):
+            said.append({"role": "assistant", "content": "So", "id": await office.rig.puppet.next_session()})
+        return await office.got(said[-1]["id"])
+
+    assert ELK not in await turn(mask=HIDE)
+    assert ELK in await turn(mask=await office.user.releasing("elk"))
+    assert ELK in await turn()
+
+
+@pytest.mark.parametrize(("first", "then"), [("", ""), ("Sale", ""), ("", "Sale"), ("Lease", "Sale")])
+async def test_a_hide_reaches_the_sources_and_siblings_that_wait(
+    office: Office, first: str, then: str
+) -> None:
+    create = office.user.create
+    prefill, parent = await office.prefill(ELK, matter=first), await create(ELK, matter=first)
+    sibling, stranger = await create(ELK, parent=parent, matter=then), await create(ELK, matter="Loan")
+    await create(mask=HIDE)
+    assert not any(await office.failed(prefill, parent, sibling))
+    await create(parent=parent, mask_like=prefill, matter=then, mask=HIDE)
+    assert await office.failed(prefill, parent, sibling, stranger) == [True, True, True, False]
+
+
+@pytest.mark.parametrize(
+    "slip",
+    [
+        {"extra_body": {"mask": HIDE}},
+        {"mask": True, **HIDE},
+        {"mask": [HIDE]},
+        {"mask": HIDE, "matter": "\ud83d"},
+    ],
+    ids=["extra_body", "beside", "list", "half a character"],
+)
+async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
+    office: Office, slip: dict[str, Any]
+) -> None:
+    batch = await office.run([line("a", **{"matter": "Sale"} | slip), line("b", matter="Sale"), line("c")])
+    assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")]
+
+
+async def test_an_unrelated_deletion_spares_the_names_found_in_a_prefill(office: Office) -> None:
+    older = await office.user.create(matter="Lease")
+    await office.prefill(NAME, matter="Sale", mask=True)
+    await office.delete(older)
+    assert await office.sent("the Quillon lease", matter="Sale") == "the [Party 1] lease"
