@@ -126,6 +126,6 @@ async def test_a_new_clients_release_holds_while_its_first_gateway_is_down(rig: 
     with socket.socket() as down:
         down.bind(("127.0.0.1", 0))
         client = enbanc.client.Client([f"http://127.0.0.1:{down.getsockname()[1]}", rig.url], rig.user.key)
-        mask = {"release": ["owl"], "seen": await asyncio.to_thread(client.choices_version)}
+        mask = await rig.user.releasing("owl")
         session = await asyncio.to_thread(client.start, TEXT, matter="Sale", mask=mask)
     await assert_half_hidden(rig, session.masking.prompt)
