@@ -6,8 +6,10 @@ from typing import Any
 
 import pytest
 
+from enbanc.gateway.reading import retention
 from tests.gateway.batches.desk import line
 from tests.gateway.masking.office import Office, office_on
+from tests.store.test_terms import is_all_erased
 
 NAME, ELK, HIDE = "Quillon Widgets Ltd", "The elk deal", {"hide": ["elk"]}
 
@@ -91,3 +93,15 @@ async def test_an_unrelated_deletion_spares_the_names_found_in_a_prefill(office:
     await office.prefill(NAME, matter="Sale", mask=True)
     await office.delete(older)
     assert await office.sent("the Quillon lease", matter="Sale") == "the [Party 1] lease"
+
+
+@pytest.mark.parametrize("end", ["its hour", "its deletion", "an earlier draft's deletion"])
+async def test_a_prefills_names_do_not_stay_for_good(office: Office, end: str) -> None:
+    store, gone = office.rig.store, [await office.user.create(matter="Sale")] if "draft" in end else []
+    await store.sessions.cancel(prefill := await office.prefill(NAME, matter="Sale", mask=True))
+    if end == "its hour":
+        await store.uptime.advance(65)
+        await retention.expire(store)
+    else:
+        await office.delete([*gone, prefill][0])
+    assert await is_all_erased(store)

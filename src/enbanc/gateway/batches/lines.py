@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import hashlib
+import re
 from collections.abc import AsyncIterator, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,7 +25,9 @@ from enbanc.store.tables.files import LARGEST_PIECE
 from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
-_HIDE = b'"hide"'
+_HIDE = re.compile(rb'"hide\\?"\s{0,20}:')
+_SEAM = 30
+"""The bytes of one piece in which `_HIDE` may begin, and end in the next."""
 _NAMES = {
     "/v1/completions": ("prompt", "max_tokens"),
     "/v1/chat/completions": ("messages", "max_completion_tokens"),
@@ -40,7 +43,7 @@ class Line:
     body: requests.Fields = field(default_factory=dict)
     delivery: Delivery | None = None
     may_hide: bool = False
-    """Whether it has a field or a string called `hide`. That is known even if it cannot be parsed."""
+    """Whether it has a field called `hide` anywhere. That is known even if it cannot be parsed."""
     _completions: list[SessionRequest] = field(default_factory=list)
 
     def check(self, endpoint: str) -> None:
@@ -91,15 +94,24 @@ class Line:
         try:
             envelope = _parsed(bytes(self.content).rstrip(BLANK))
             fields = envelope | body if isinstance(body := envelope.get("body"), dict) else envelope
-            label, mask = fields.get("matter") or "", fields.get("mask")
-            if isinstance(label, str):
-                key = matter_key(label) if label.strip() else None
-            parent = None if key else fields.get("previous_response_id")
-            if isinstance(mask, dict) and mask.get("hide") and (key is not None or parent):
-                hides = {"matter": label, "parent": parent, "mask": {"hide": mask["hide"]}}
-                await gateway.intake.keep_hides(asker, convert(hides, SessionRequest))
+            if label := convert({"matter": fields.get("matter") or ""}, SessionRequest).matter.strip():
+                key = matter_key(label)
+            elif "matter" in fields or b'"matter' not in self.content:
+                key = None
+            mask = fields.get("mask")
+            if key != "" and isinstance(mask, dict) and "hide" in mask and self.content.count(b'"hide":') < 2:
+                parent = None if key else fields.get("previous_response_id")
+                if mask["hide"] and (key or parent):
+                    hides = {"matter": label, "parent": parent, "mask": {"hide": mask["hide"]}}
+                    await gateway.intake.keep_hides(asker, convert(hides, SessionRequest))
+                return
+        except (ApiError, StoreError):
+            raise
         except RequestError:
-            self.result = msgspec.structs.replace(self.result, unsaved_hides=key)
+            pass
+        except Exception as error:  # or one line would hold up its batch until it expires
+            structlog.get_logger().error("a line's Hides could not be kept", error=describe(error))
+        self.result = msgspec.structs.replace(self.result, unsaved_hides=key)
 
     async def _ask(self, gateway: Gateway, asker: Asker) -> Ask:
         if isinstance(self.delivery, ResponseRequest):
@@ -176,8 +188,9 @@ async def read(store: Store, file: str, count: int) -> AsyncIterator[Line]:
                 yield line
                 line = Line(LineResult(line.result.place + 1, None, None))
             if piece.place:
-                line.may_hide |= _HIDE in seam + piece.content
-                seam = piece.content[1 - len(_HIDE) :]
+                seam *= bool(piece.part)
+                line.may_hide |= bool(_HIDE.search(seam + piece.content))
+                seam = piece.content[-_SEAM:]
             # A line of which a piece was given up as lost must not run without it.
             if piece.place and len(line.content) == piece.part * LARGEST_PIECE <= MAX_BODY:
                 line.result = LineResult(piece.place, piece.line, None)

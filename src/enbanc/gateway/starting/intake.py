@@ -30,6 +30,7 @@ from enbanc.gateway.http.replies import ApiError, StoreAway, invalid_key
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context
+from enbanc.gateway.masking.sources import named_by
 from enbanc.gateway.masking.withdrawing import Withdrawals
 from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.sessions import SessionService
@@ -309,7 +310,7 @@ class Intake:
 
     async def _withdraw_for(self, session: Session, request: SessionRequest) -> None:
         if isinstance(request.mask, Terms) and request.mask.hide:
-            withdraw = partial(self.withdrawals.after_hide, session, request.mask.hide)
+            withdraw = partial(self.withdrawals.after_hide, session, request.mask.hide, named_by(request))
             await outwait(withdraw, self._config.store_wait_s)
 
     @contextlib.asynccontextmanager

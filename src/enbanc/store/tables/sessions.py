@@ -80,6 +80,8 @@ class Progress(NamedTuple):
     owner: str | None
 
 
+_NAMES_ONLY = "_names"
+"""Ends the id of a holder that has no Hide. It keeps a prefill's detected names for the prefill's hour."""
 _ALWAYS, _PLAIN = Conditions(), Ticket()
 
 
@@ -323,8 +325,9 @@ class Sessions:
         )
 
     async def delete_prefills_older(self, minute: int, *, limit: int = 200) -> int:
-        """`delete_older` for prefills alone."""
-        where = f"{_has_text('id')} AND minute + 0 < $1 AND finish_reason IS NOT NULL LIMIT $2"
+        """`delete_older` for prefills, and for the holders of only their names."""
+        brief = f"{is_prefill('id')} AND ({_has_text('id')} OR id LIKE '%{_NAMES_ONLY}')"
+        where = f"{brief} AND minute + 0 < $1 AND finish_reason IS NOT NULL LIMIT $2"
         return await self._erase(where, minute, limit, expired=True)
 
     async def delete_prefills(self, user: str) -> None:
@@ -337,9 +340,10 @@ class Sessions:
         matter's earlier holders. Their Hides then last as long as any other draft of that matter.
         """
         if session.startswith(PREFILL):
-            goes = f"p.id = '{HOLDER}' || substr(s.id, {len(PREFILL) + 1})"
+            goes = f"replace(p.id, '{_NAMES_ONLY}', '') = '{HOLDER}' || substr(s.id, {len(PREFILL) + 1})"
         else:
-            goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND p.number + 0 < s.number"
+            due = f"p.number + 0 < s.number OR p.id LIKE '%{_NAMES_ONLY}'"
+            goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND ({due})"
         rows = await self._database.read(
             f"""SELECT p.id FROM sessions AS s CROSS JOIN sessions AS p WHERE {same("s.id", "$1")}
                 AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
@@ -491,9 +495,11 @@ def _joining(
 
 def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:
     """A prefill is erased unasked, so a holder keeps the Hides that it makes in a matter."""
-    if not (new.matter and change and any(each.hidden_at == terms.NEW for each in change.choices or ())):
+    hides = change and any(each.hidden_at == terms.NEW for each in change.choices or ())
+    if not (new.matter and change and (hides or change.detected)):
         return []
-    name, same_in_both = HOLDER + prefill.removeprefix(PREFILL), "created_at, minute, roster, user_id, matter"
+    name = HOLDER + prefill.removeprefix(PREFILL) + _NAMES_ONLY * (not hides)
+    same_in_both = "created_at, minute, roster, user_id, matter"
     sql = f"""INSERT INTO sessions (id, request, scopes, finish_reason, matter_key, {same_in_both})
               SELECT $2, $3, matter_key, 'stop', matter_key, {same_in_both}
               FROM sessions WHERE {same("id", "$1")}"""
