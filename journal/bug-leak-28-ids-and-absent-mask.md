@@ -6,8 +6,8 @@
 
 **Cause.** Only `msg_` ids in responses counted, a deleted session was taken for an unmasked one, and a matter was read only once a request was known to be masked.
 
-**Fix.** Every id of our own shape on any message is a source, and one that cannot be read gives 404. `Context.masked` decides for an absent `mask`, from the sources and from all the scopes.
+**Fix.** Every id of our own shape on an answer is a source, and one that cannot be read gives 404. `Context.masked` decides for an absent `mask`, from the sources and from all the scopes.
 
 **Tests.** `test_any_id_that_comes_back_is_a_source` and `test_no_mask_means_true_where_a_matter_has_something_to_hide`.
 
-**Cost.** A request with a matter and no `mask` makes one more read, and such lines of a batch start one at a time. A program's own message ids of 24 or 40 hex digits are refused: after a restore, nothing tells them from a lost session's.
+**Cost.** A request with a matter and no `mask` makes one more read, and such lines of a batch start one at a time. A program's own ids of 24 or 40 hex digits are refused on the assistant's messages: after a restore, nothing tells them from a lost session's.

@@ -105,3 +105,7 @@ async def test_a_prefills_names_do_not_stay_for_good(office: Office, end: str) -
     else:
         await office.delete([*gone, prefill][0])
     assert await is_all_erased(store)
+
+
+async def test_a_programs_own_id_on_her_message_names_no_session(office: Office) -> None:
+    assert await office.got(await office.respond([{"role": "user", "content": ELK, "id": "5f" * 12}])) == ELK

@@ -20,7 +20,8 @@ _ANSWER = re.compile("(?:msg_)?((?:resp_)?[0-9a-f]{24}(?:[0-9a-f]{16})?)")
 
 def session_of(message: Message) -> str | None:
     """The session that its `id` names, as that of an answer or of its output. None if it is no id of ours."""
-    return found[1] if (found := _ANSWER.fullmatch(message.id)) else None
+    may_be_ours = message.role == "assistant" or "_" in message.id  # Programs have ids of bare digits too.
+    return found[1] if may_be_ours and (found := _ANSWER.fullmatch(message.id)) else None
 
 
 def sessions_named(messages: Iterable[Message], field: str) -> tuple[str, ...]:
