@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock
 import aiohttp
 import openai
 import pytest
+from structlog.testing import capture_logs
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.cluster.isolation import Isolation
@@ -176,3 +177,15 @@ async def test_a_queued_stream_outlasts_its_gateway(rig: Rig, tmp_path: Path) ->
         await rig.puppet.commit(blocker, [500])
         await rig.puppet.commit(await rig.puppet.next_session(), [500])
         assert [chunk async for chunk in stream][-1].choices[0].finish_reason == "length"
+
+
+async def test_an_admin_change_that_gets_no_answer_is_in_the_log(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    admin = await rig.client("operator", await rig.gateway(store_wait_s=0), admin=True)
+    monkeypatch.setattr(rig.store.registry, "replace", AsyncMock(side_effect=Unavailable("no answer")))
+    with capture_logs() as lines:
+        await rig.user.call("PUT", "/v1/admin/retention", 403, json={"days": 1})
+        await admin.call("PUT", "/v1/admin/retention", 504, json={"days": 1})
+    logged = [(each["event"], each["route"]) for each in lines if "route" in each]
+    assert logged == [("admin request", "PUT /v1/admin/retention")]

@@ -9,7 +9,7 @@ from enbanc.gateway import page
 from enbanc.gateway.batches import routes as batches
 from enbanc.gateway.cluster.isolation import Interrupted
 from enbanc.gateway.cluster.outage import outwait
-from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway, has_written
+from enbanc.gateway.context import CALLER, GATEWAY, GO_ON_IF_ISOLATED, Gateway, has_written, route_of
 from enbanc.gateway.http import cors
 from enbanc.gateway.http.replies import (
     ApiError,
@@ -57,9 +57,9 @@ def build(gateway: Gateway) -> web.Application:
 @web.middleware
 async def _count(request: web.Request, handler: Handler) -> web.StreamResponse:
     response = await handler(request)
-    request.app[GATEWAY].metrics.requests.labels(_route(request), response.status).inc()
+    request.app[GATEWAY].metrics.requests.labels(route_of(request), response.status).inc()
     if request.method != "GET" and request.path.startswith("/v1/admin/") and response.status < 300:
-        structlog.get_logger().info("admin action", route=_route(request), **request.match_info)
+        structlog.get_logger().info("admin action", route=route_of(request), **request.match_info)
     return response
 
 
@@ -97,7 +97,7 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
     except web.HTTPException:
         raise
     except Exception:
-        structlog.get_logger().exception("a request failed", route=_route(request))
+        structlog.get_logger().exception("a request failed", route=route_of(request))
         return ApiError(500, "internal_error", "the gateway failed; its log says why").response()
 
 
@@ -148,9 +148,3 @@ async def _protect(request: web.Request, response: web.StreamResponse) -> None:
     response.headers["Server"] = "enbanc"
     if request.secure:
         response.headers["Strict-Transport-Security"] = "max-age=31536000"
-
-
-def _route(request: web.Request) -> str:
-    """The route's pattern. The path itself is the caller's text, which belongs in no log or label."""
-    resource = request.match_info.route.resource
-    return f"{request.method} {resource.canonical}" if resource else "unknown"

@@ -8,6 +8,7 @@ from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from typing import TypeVar
 
 import msgspec
+import structlog
 from aiohttp import web
 
 from enbanc.config import GatewayConfig
@@ -86,6 +87,12 @@ class Gateway:
 GATEWAY = web.AppKey("gateway", Gateway)
 
 
+def route_of(request: web.Request) -> str:
+    """The route's pattern. The path itself is the caller's text, which belongs in no log or label."""
+    resource = request.match_info.route.resource
+    return f"{request.method} {resource.canonical}" if resource else "unknown"
+
+
 def bearer(request: web.Request) -> str:
     """The key that the request carries, valid or not."""
     scheme, _, key = request.headers.get("Authorization", "").partition(" ")
@@ -150,6 +157,8 @@ def while_authorised(request: web.Request) -> AbstractAsyncContextManager[None]:
 async def require_admin(request: web.Request) -> Gateway:
     if not (await caller(request)).admin:
         raise ApiError(403, "admin_key_required", "this needs the admin key")
+    if request.method not in ("GET", "HEAD"):  # Its write may land after its caller or its gateway has gone.
+        structlog.get_logger().info("admin request", route=route_of(request), **request.match_info)
     return request.app[GATEWAY]
 
 

@@ -21,3 +21,12 @@ async def test_a_list_goes_on_from_a_file_that_was_deleted(desk: Desk, order: st
 async def test_a_files_name_may_have_semicolons(desk: Desk) -> None:
     name = "Müller; leases; round 2.jsonl"
     assert (await desk.api.files.create(file=(name, line("a")), purpose="batch")).filename == name
+
+
+async def test_each_session_of_a_batch_is_exported_under_its_own_name(desk: Desk) -> None:
+    await desk.run([line("a", n=2), line("b")])
+    names = set()
+    for session in (await desk.user.get("/v1/sessions"))["data"]:
+        async with desk.user.request("GET", f"/v1/sessions/{session['id']}/export.docx") as answer:
+            names.add(answer.content_disposition.filename)
+    assert len(names) == 3
