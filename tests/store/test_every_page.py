@@ -62,8 +62,8 @@ def refusals(found: Answers, right: Answers, where: str) -> set[str]:
     return {name for name in right if found[name] == REFUSED}
 
 
-async def judge(address: str, folder: Path, right: Answers, where: str) -> set[str]:
-    """Returns the questions that the damaged store refuses."""
+async def judge(address: str, folder: Path, right: Answers, where: str, *, is_vital: bool) -> set[str]:
+    """Returns the questions that it refuses. Without a vital page, the database plans no read of a table."""
     if refused := refusals(await asked(address), right, where):
         with contextlib.suppress(StoreError):
             assert await repair.check(address), where
@@ -73,7 +73,7 @@ async def judge(address: str, folder: Path, right: Answers, where: str) -> set[s
         await backups.back_up(address, nightly)
     except StoreError as error:
         complaint = str(error)
-    assert written(folder) or where.startswith("sqlite_schema"), f"{where}: {complaint}"
+    assert written(folder) or is_vital, f"{where}: {complaint}"
     for file in written(folder):
         if refusals(await held_in(file), right, f"the backup after {where}"):
             assert complaint and file != nightly, where
@@ -88,15 +88,16 @@ async def test_sqlite(tmp_path: Path, part: int) -> None:
         pages = file.execute("SELECT pageno, name, pagetype FROM dbstat ORDER BY 1").fetchall()
     for page, name, kind in pages[part::PARTS]:
         blank(path := shutil.copy(sound, tmp_path / f"{page}.db"), page - 1, 4096)
-        refused |= (these := await judge(str(path), tmp_path, right, where := f"{name} {kind} {page}"))
+        where = f"{name} {kind} {page}"
+        refused |= (these := await judge(str(path), tmp_path, right, where, is_vital=name == "sqlite_schema"))
         if these and kind == "overflow" and all(x.kind != "database" for x in await repair.check(path)):
             assert not (await repair.merge(path, tmp_path / "good")).missing, where
             assert await asked(path) == right, where
     assert len(refused) > 5
 
 
-_PAGES = """SELECT relname, pg_relation_filepath(oid), generate_series(0, pg_relation_size(oid) / 8192 - 1)
-            FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'i', 't') ORDER BY oid, 3"""
+_PAGES = """SELECT relname, pg_relation_filepath(oid), generate_series(0, pg_relation_size(oid) / 8192 - 1),
+            relkind FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'i', 't') ORDER BY oid, 3"""
 
 
 @pytest.mark.parametrize("part", range(PARTS))
@@ -106,12 +107,18 @@ async def test_postgres(tmp_path: Path, part: int) -> None:
         right, refused = await prepare(server.address(), tmp_path), set()
         address = server.address().removesuffix("postgres") + "harmed"
         for line in server.sql(_PAGES).splitlines()[part::PARTS]:
-            name, path, page = line.split("|")
+            name, path, page, kind = line.split("|")
             *_, database = server.sql(
                 "DROP DATABASE IF EXISTS harmed WITH (FORCE)",
                 "CREATE DATABASE harmed TEMPLATE postgres STRATEGY FILE_COPY",
                 "SELECT oid FROM pg_database WHERE datname = 'harmed'",
             ).split()
             blank(server.root / "data" / "base" / database / Path(path).name, int(page), 8192)
-            refused |= await judge(address, tmp_path, right, f"{name} {page}")
+            these = await judge(
+                address, tmp_path, right, f"{name} {page}", is_vital=(kind, page) == ("i", "0")
+            )
+            if these and kind == "i" and page != "0" and not name.startswith(("documents", "pg_toast")):
+                assert not (await repair.merge(address, None)).missing, line
+                assert await asked(address) == right, line
+            refused |= these
     assert len(refused) > 5

@@ -4,11 +4,19 @@ import re
 from collections.abc import AsyncIterator
 
 from enbanc.store.database import Batch, Database, DropTrigger, Only, Reader, Trigger
+from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import Loss
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.sqlite.database import SqliteDatabase
 
 _INDEX = re.compile(r"(CREATE|DROP) (?:UNIQUE )?INDEX (\w+)")
+_INDEXES = """
+    SELECT indexrelid::regclass::text, relname::text,
+           (SELECT string_agg(pg_get_indexdef(indexrelid, n, true), ', ' ORDER BY n)
+            FROM generate_series(1, indnkeyatts) AS n),
+           coalesce(pg_get_expr(indpred, indrelid), 'TRUE')
+    FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
+    WHERE indisvalid AND relnamespace = to_regnamespace('enbanc')"""
 
 
 async def lost_triggers(database: Reader) -> list[str]:
@@ -22,6 +30,19 @@ async def losses(database: Database) -> AsyncIterator[list[Loss]]:
         yield [Loss("database", "database disk image is malformed")]
     if (await database.peek("SELECT count(*) FROM migrations"))[0][0] < len(MIGRATIONS):
         yield [Loss("migrations", str(len(MIGRATIONS)))]
+
+
+async def broken_indexes(postgres: Reader) -> dict[str, str]:
+    """Each one's table. It reads every index from end to end, so give it a reader that has time."""
+    found = {}
+    for index, table, columns, where in await postgres.read(_INDEXES):
+        try:
+            await postgres.read(
+                f"SELECT count(*) FROM (SELECT FROM {table} WHERE {where} ORDER BY {columns}) AS x"
+            )
+        except Damaged:
+            found[index] = table
+    return found
 
 
 async def note_version_again(database: Database) -> None:

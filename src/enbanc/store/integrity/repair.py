@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from enbanc.store.address import sqlite_path
 from enbanc.store.backup import backups
 from enbanc.store.backup.copying import batch_of
 from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, why_closed
@@ -28,7 +29,7 @@ from enbanc.store.integrity.inventory import Loss, absent, same, unlisting
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.inventory import LISTED
-from enbanc.store.opening import existing_store
+from enbanc.store.opening import existing_store, snapshot
 from enbanc.store.tables.sessions import Sessions
 
 _TABLES = layout(MIGRATIONS)
@@ -50,7 +51,16 @@ class Merged(NamedTuple):
 
 async def check(address: str | Path) -> list[Loss]:
     async with existing_store(address) as database:
-        return await check_database(database)
+        broken = [Loss("database", f"index {name}") for name in await _broken_indexes(address)]
+        return await check_database(database) + broken
+
+
+async def _broken_indexes(address: str | Path) -> dict[str, str]:
+    """SQLite's own check covers its indexes."""
+    if sqlite_path(address):
+        return {}
+    async with snapshot(address) as moment:
+        return await catalogue.broken_indexes(moment)
 
 
 async def check_database(database: Database) -> list[Loss]:
@@ -94,6 +104,8 @@ async def merge(address: str | Path, copy: str | Path | None) -> Merged:
             for table in "sessions", "search_words", "keys", "files", "batches":
                 await database.reindex(table)
         if copy is None:
+            for table in set((await _broken_indexes(address)).values()):
+                await database.reindex(table)
             return await merge_from(database, None)
         async with backups.checked(copy) as source:
             return await merge_from(database, source.database)
