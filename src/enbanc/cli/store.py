@@ -152,14 +152,16 @@ def restore(
     else:
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo(
-            "The roster, the retention period and the revoked certificates are as they were then: check them."
+            "The roster, the retention period, the masking rules and the revoked certificates are as they "
+            "were then. Repeat later changes before you give anybody a key."
         )
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(
         f"Tell the lawyers: a term that was hidden after {when(done.taken_at)} may be forgotten, "
         "and a matter with no draft left has forgotten all its terms. "
-        "Such a term is sent to the firms until it is hidden again."
+        "Such a term is sent to the firms until it is hidden again. "
+        "Whoever is known to be affected has her next draft refused once, with this news."
     )
     if done.period_in_doubt:
         typer.echo("The backup and --removals differ in the retention period. The longer was kept: check it.")
@@ -208,8 +210,11 @@ def repair_(
     if missing and not searched:
         _conclude(missing, "The archive may have them, but could not be searched: see the primary's log.")
     if missing and write_off:
+        owners = tidily(repair.owners(store, missing))
         for loss in tidily(repair.write_off(store)):
-            typer.echo(f"Given up: {loss}")
+            typer.echo(f"Given up: {loss}" + f", of user {owners.get(loss)}" * (loss in owners))
+        if any(loss.kind == "rosters" for loss in missing):
+            typer.echo("If that roster was current, none is now: run `enbanc rosters add`.")
         if any(loss.kind == "scopes" for loss in missing):
             typer.echo("Tell those users: a forgotten term is sent to the firms until it is hidden again.")
         missing = tidily(repair.check(store))

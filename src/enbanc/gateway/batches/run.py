@@ -273,7 +273,7 @@ class Run:
 
     async def _settle(self) -> None:
         """Concludes the lines whose sessions have all ended, and notes what holds up others."""
-        live = [] if self._batch.stop_reason else await self._open_sessions()
+        live = [] if self._batch.cuts_short else await self._open_sessions()
         obstacles = [each for each in (self._refusal, self._unmaskable) if each]
         # Sessions that wait for a firm that has since been removed must not keep out the later lines.
         current, feeds = await self._store.rosters.current(), self._gateway.coordinators.feeds
@@ -287,7 +287,7 @@ class Run:
                 obstacles.append(Obstacle(code, f"its sessions on roster {roster} wait for {whom}"))
         running = {batch_ids.place_of(name) for name, *_ in live}
         doubtful = [result for place, result in self._open.items() if place not in running]
-        if self._batch.stop_reason:
+        if self._batch.cuts_short:
             await self._cancel(name for name, *_ in await self._open_sessions())
         for at in range(0, len(doubtful), _IDS_AT_ONCE):
             _, damaged = await apart(self._conclude, doubtful[at : at + _IDS_AT_ONCE])
@@ -303,7 +303,7 @@ class Run:
         for at in range(0, len(ids), _IDS_AT_ONCE):
             progress = await self._store.history.progress(ids[at : at + _IDS_AT_ONCE])
             running += [name for name, (_, reason, _) in progress.items() if reason is None]
-        if self._batch.stop_reason:
+        if self._batch.cuts_short:
             await self._cancel(running)
         places = set(map(batch_ids.place_of, running))
         if ended := [result for result in doubtful if result.place not in places]:

@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, Row, Statement, same
 from enbanc.store.integrity.inventory import lost_row, read_whole, unseen
 from enbanc.store.tables import batch_ids, files
@@ -16,7 +17,9 @@ StopReason = Literal["cancelled", "expired", "file_deleted", "key_revoked"]
 MOST_OPEN = 100
 """Of one user's batches."""
 _RESULTS_AT_ONCE = 256
-_COLUMNS = "id, user_id, created_at, minute, beats, stop_reason, stopped_at, finish_reason, content, progress"
+_COLUMNS = f"""id, user_id, created_at, minute, beats, stop_reason, stopped_at, finish_reason,
+               {checked("batches", "content")}, progress, had_completed"""
+_RESULT = checked("batch_results", "content")
 _OPEN = f"{same('id', '$1')} AND finish_reason IS NULL"
 _ERASE_IF_DELETED = f"""INSERT INTO erasures SELECT id, 0 FROM tombstones WHERE {same("id", "$1")}
                         ON CONFLICT DO NOTHING"""
@@ -96,6 +99,13 @@ class BatchRecord(NamedTuple):
     finish_reason: StopReason | Literal["completed"] | None
     order: BatchOrder
     progress: BatchProgress
+    had_completed: bool = False
+    """A restore has opened it again."""
+
+    @property
+    def cuts_short(self) -> bool:
+        """Whether its started lines must be cancelled. What came after its first end is no reason."""
+        return self.stop_reason == "cancelled" if self.had_completed else self.stop_reason is not None
 
 
 class BatchLine(NamedTuple):
@@ -219,7 +229,7 @@ class Batches:
         """Of the lines between these places, in order."""
         after, end = batch_ids.result(batch, first - 1), batch_ids.result(batch, last)
         while rows := await batch_ids.read_range(
-            self._database, "batch_results", "content", (after, end), _RESULTS_AT_ONCE
+            self._database, "batch_results", _RESULT, (after, end), _RESULTS_AT_ONCE
         ):
             after = rows[-1][0]
             yield [_result(content) for _, content in rows]
@@ -244,5 +254,6 @@ def _adding(batch: str, results: Sequence[LineResult]) -> Statement:
 
 
 def _batch(row: Row) -> BatchRecord:
-    order = msgspec.msgpack.decode(row[-2], type=BatchOrder)
-    return BatchRecord._make((*row[:-2], order, msgspec.msgpack.decode(row[-1], type=BatchProgress)))
+    order = msgspec.msgpack.decode(row[-3], type=BatchOrder)
+    progress = msgspec.msgpack.decode(row[-2], type=BatchProgress)
+    return BatchRecord._make((*row[:-3], order, progress, bool(row[-1])))
