@@ -1,0 +1,82 @@
+"""What users meet in a store that was restored from a backup and a later state."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+
+from enbanc.domain.tokenizer import Tokenizer
+from enbanc.store.backup import backups
+from enbanc.store.tables import forgotten
+from tests.gateway.batches.desk import ANSWER, Desk, line
+from tests.gateway.conftest import rig_on
+from tests.gateway.rig import Client, Rig, until
+
+OLD, BACKUP = "store.db", Path("backup")
+ASKED = {"prompt": "The heron pays", "matter": "Nest"}
+
+
+@pytest.fixture(autouse=True)
+def _in_its_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+@contextlib.asynccontextmanager
+async def restored(tokenizer: Tokenizer, removals: str | None) -> AsyncIterator[Rig]:
+    await backups.back_up(OLD, Path("record"), removals_only=True)
+    await backups.restore(BACKUP, "new.db", removals=removals)
+    async with rig_on(Path("new.db"), tokenizer) as rig:
+        yield rig
+
+
+async def again(user: Client, rig: Rig) -> Client:
+    """The same user, with a new key to another store."""
+    return Client(rig.http, rig.url, await rig.store.accounts.add_key((await user.get("/v1/me"))["id"]))
+
+
+@pytest.mark.parametrize("removals", ["record", OLD, None])
+async def test_nothing_goes_out_on_forgotten_choices_until_she_is_told(
+    rig: Rig, tokenizer: Tokenizer, monkeypatch: pytest.MonkeyPatch, removals: str | None
+) -> None:
+    await (bob := await rig.client("Bob")).create(**ASKED, mask={"hide": ["heron"]})
+    await backups.back_up(OLD, BACKUP)
+    await rig.user.create(**ASKED, mask={"hide": ["heron"]})
+    async with restored(tokenizer, removals) as new:
+        ada = await again(rig.user, new)
+        monkeypatch.setattr(forgotten, "UNDER_WAY_S", 0)
+        for path in "/v1/prefills", "/v1/prefills", "/v1/sessions":
+            refusal = await ada.call("POST", path, 400, json=ASKED)
+            assert "may be forgotten" in refusal["error"]["message"]
+        assert len(await new.store.database.read("SELECT 1 FROM sessions")) == 1
+        await ada.create(**ASKED, mask={"hide": ["heron"]})
+        await (await again(bob, new)).call("POST", "/v1/sessions", 201 if removals else 400, json=ASKED)
+
+
+@pytest.mark.xfail(strict=True, reason="LEAK-23: with nothing newer than the backup, nothing knows the rule")
+async def test_a_later_masking_rule_holds_after_a_restore_with_no_removals(
+    rig: Rig, tokenizer: Tokenizer
+) -> None:
+    await backups.back_up(OLD, BACKUP)
+    rule = {"always": True, "user": (await rig.user.get("/v1/me"))["id"]}
+    await rig.admin.call("PUT", "/v1/admin/masking", json=rule)
+    async with restored(tokenizer, None) as new:
+        assert (await new.store.accounts.authenticate((await again(rig.user, new)).key)).always_masked
+
+
+async def test_a_batch_that_had_completed_finishes_its_started_lines(rig: Rig, tokenizer: Tokenizer) -> None:
+    batch = await (desk := Desk(rig)).submit([line("a")])
+    [session] = await desk.open_sessions(1)
+    await backups.back_up(OLD, BACKUP)
+    await desk.api.files.delete((await desk.ended(batch)).input_file_id)
+    async with restored(tokenizer, "record") as new:
+        desk, first = Desk(new, await again(rig.user, new)), (await new.store.batches.get(batch.id)).beats
+
+        async def has_run() -> bool:
+            record = await new.store.batches.get(batch.id)
+            return record.beats > first + 2 or bool(record.finish_reason)
+
+        await until(has_run)
+        assert await desk.open_sessions() == [session]
+        [result] = await desk.records((await desk.ended(batch)).output_file_id)
+        assert result["response"]["body"]["choices"][0]["text"].strip() == ANSWER
