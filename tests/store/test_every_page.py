@@ -97,7 +97,9 @@ async def test_sqlite(tmp_path: Path, part: int) -> None:
 
 
 _PAGES = """SELECT relname, pg_relation_filepath(oid), generate_series(0, pg_relation_size(oid) / 8192 - 1),
-            relkind FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'i', 't') ORDER BY oid, 3"""
+            relkind FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'i', 't')
+            AND (relkind <> 'i' OR pg_relation_size(oid) > 8192) ORDER BY oid, 3"""
+"""Of every table, and of every index that has an entry."""
 
 
 @pytest.mark.parametrize("part", range(PARTS))

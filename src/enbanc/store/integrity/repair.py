@@ -100,12 +100,13 @@ async def lost_in(scratch: Database, wanted: set[Loss], store: Reader) -> set[Lo
 async def merge(address: str | Path, copy: str | Path | None) -> Merged:
     """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
     async with existing_store(address) as database:
-        if await checking.recorded(database):  # No check uses the indexes that her lists do.
-            for table in "sessions", "search_words", "keys", "files", "batches":
-                await database.reindex(table)
         if copy is None:
             for table in set((await _broken_indexes(address)).values()):
                 await database.reindex(table)
+        if await checking.recorded(database):  # No check sees that the index of a list lacks a row.
+            for table in "sessions", "search_words", "keys", "files", "batches":
+                await database.reindex(table)
+        if copy is None:
             return await merge_from(database, None)
         async with backups.checked(copy) as source:
             return await merge_from(database, source.database)
