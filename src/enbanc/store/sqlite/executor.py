@@ -100,6 +100,8 @@ class Executor:
 
     def _prepare_to_write(self) -> None:
         with self._turn():
+            if _commits(self._connection) is None:  # Any count is that of a file that has been removed.
+                self._witness(0)
             self._connection.executescript(
                 """PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
                    PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON; PRAGMA wal_autocheckpoint = 4000;
@@ -213,7 +215,7 @@ def _require_commits(connection: sqlite3.Connection, witnessed: int | None, path
     """
     if witnessed is None or (count := _commits(connection)) is None:
         return
-    if 0 < (lost := (witnessed - count) % _COUNTS) < _COUNTS // 2:
+    if 0 < (lost := (witnessed - count) % _COUNTS) < _COUNTS // 2 and (_witnessed(path) or 0) >= witnessed:
         error = sqlite3.DatabaseError(
             f"its last {lost:,} commits are gone, so deletions and revocations may be undone. Restore a "
             f"backup into a new store. To use this file as it is, stop its nodes and empty {path}-lock"
