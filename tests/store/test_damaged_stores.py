@@ -256,3 +256,21 @@ async def test_writing_off_the_current_roster_seats_no_earlier_one(store: Store,
     assert (await store.sessions.get(session.id)).finish_reason == "roster_retired"
     await store.rosters.make_current(ROSTER.id)
     assert await store.rosters.current() == ROSTER
+
+
+@pytest.mark.parametrize("address", ["sqlite"], indirect=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-38: only its entry is a witness to a row")
+async def test_a_session_that_is_lost_with_its_entry_is_missed(store: Store, address: str) -> None:
+    await store.sessions.cancel(name := (await create(store)).id)
+    for table in "sessions", "inventory":
+        await lose(store, address, table, "id = $1", name)
+    assert await repair.check(address)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-37: labels and numbers have no checksum")
+async def test_a_bit_that_flips_in_a_label_is_seen(tmp_path: Path) -> None:
+    async with await open_store(path := tmp_path / "store.db") as store:
+        await store.accounts.add_user("Ann", "firm-00")
+    content = await asyncio.to_thread(path.read_bytes)
+    await asyncio.to_thread(path.write_bytes, content.replace(b"firm-00", b"firm-01", 1))
+    assert await repair.check(path)

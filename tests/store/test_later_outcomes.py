@@ -2,12 +2,13 @@
 
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from enbanc.store import Store, StoreError, open_store
-from enbanc.store.backup import backups, filling
+from enbanc.store.backup import backups, copying, filling
 from enbanc.store.backup.undeleting import Obstacle, Selection, undeleting
 from enbanc.store.database import closing
 from enbanc.store.integrity import repair
@@ -164,3 +165,15 @@ async def test_no_restore_fills_a_store_on_which_a_node_beats(
         monkeypatch.setattr(filling, "asyncio", beating, raising=False)
         with pytest.raises(StoreError, match="is running"):
             await backups.restore(BACKUP, NEW, removals=OLD)
+
+
+async def test_no_key_works_in_a_half_restored_store(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    key = await store.accounts.add_key(user := (await store.accounts.add_user("Ann", "firm-00")).id)
+    await backups.back_up(OLD, BACKUP)
+    await store.accounts.revoke(user)
+    monkeypatch.setattr(copying, "repeat_removals", AsyncMock(side_effect=InterruptedError))
+    async with await open_store(NEW) as served:
+        with pytest.raises(InterruptedError):
+            await backups.restore(BACKUP, NEW, removals=OLD)
+        with pytest.raises(StoreError, match="has not finished"):
+            await served.accounts.authenticate(key)

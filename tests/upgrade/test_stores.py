@@ -1,4 +1,4 @@
-"""Stores and backups of each release: 34a7c3e has schema 1, 5b9b6e0 and 4306bb9 schema 5, and e57d2b1 6."""
+"""Stores and backups of each release. Their schemas are 1, 5, 5, 6 and 7."""
 
 import asyncio
 import os
@@ -17,7 +17,7 @@ from tests.upgrade.stores import enbanc, upgrade
 
 pytestmark = pytest.mark.heavy
 
-RELEASES = ["34a7c3e", "5b9b6e0", "4306bb9", "e57d2b1"]
+RELEASES = ["34a7c3e", "5b9b6e0", "4306bb9", "e57d2b1", "988ffa1c"]
 
 
 @pytest.mark.parametrize("store", ["sqlite", "postgres"])

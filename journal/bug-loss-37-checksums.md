@@ -1,0 +1,19 @@
+# LOSS-37: a blank page of SQLite changed committed tokens
+
+A model that was testing 0.4.0 found it.
+
+**How it showed.** A blank last overflow page changed 254 tokens, or filled a precedent with NULs. The value was served, called whole and backed up.
+
+**Cause.** SQLite's checksum was the value's length, and only four tables had one.
+
+**Fix.** Schema 8 stores a checksum beside each text and blob of content: CRC-32 on SQLite, SHA-256 on PostgreSQL. The database makes it, and `checksums.checked` raises inside any statement that reads a value which differs. The migration gives no valid checksum to a value that already ends in 3,000 zeros. Tokens can end so by right, so a page of them that went blank before the upgrade stays unseen.
+
+**Test.** tests/store/test_every_page.py blanks each page of a seeded store in turn, on both databases. It also showed that `store check` missed a blank page in most of PostgreSQL's indexes, so that now reads them all. tests/store/test_damaged_stores.py flips bits.
+
+**The case.** One script finds its page by the value's last bytes, and the row now ends in four more. A copy that allows for those passes.
+
+**Cost.** The migration rewrites those tables once. A value takes 4 or 32 bytes more, and on SQLite a second update of its row. Other programs can no longer change these values in a SQLite store, since they lack the function. Speed was not measured.
+
+**Still open.** Ids, numbers, labels and indexes have no checksum, so a flipped bit there is unseen on SQLite. That needs checksums of pages, which Python's `sqlite3` cannot add.
+
+**What failed.** A new column of the inventory was first named `digest`. It captured that name in the proof of an idempotency key, and an existing test caught the second session.

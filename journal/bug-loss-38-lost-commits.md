@@ -1,0 +1,15 @@
+# LOSS-38: one bad bit in SQLite's log silently undid commits
+
+A model that was testing 0.4.0 found it.
+
+**How it showed.** After a crash, a confirmed draft was gone, a deleted one was back and a revoked key worked. The check exited with 0.
+
+**Cause.** SQLite takes a bad frame for the log's end. What is left is a valid earlier state.
+
+**Fix.** Each commit raises a count in the file's header, and then writes it to the lock file. Every process refuses a file that is behind its lock file.
+
+**Test.** `test_a_sqlite_store_that_has_lost_commits_does_not_open` in tests/store/test_damaged_stores.py.
+
+**Cost.** One more page in each commit. The lock file is not flushed, so after a loss of power it may not know of the last seconds.
+
+**Still open.** The script's `--pages` case, in which two blank pages take a row and its entry.
