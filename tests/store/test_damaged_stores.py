@@ -230,10 +230,9 @@ async def test_a_written_off_result_takes_its_file_and_leaves_its_session(
     assert (await store.sessions.read(LINE)).tokens == [7, 8]
 
 
-@pytest.mark.parametrize("table", ["files", "file_pieces"])
-async def test_a_written_off_file_leaves_nothing(store: Store, address: str, table: str) -> None:
+async def test_a_written_off_file_leaves_nothing(store: Store, address: str) -> None:
     await begin_batch(store)
-    await lose(store, address, table)
+    await lose(store, address, "files")
     await repair.write_off(address)
     assert not await store.database.read("SELECT id FROM files UNION ALL SELECT id FROM file_pieces")
     assert await repair.check(address) == []

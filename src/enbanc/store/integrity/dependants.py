@@ -2,6 +2,7 @@
 
 from enbanc.store.database import Database, Reader, Statement, same
 from enbanc.store.integrity.inventory import Loss
+from enbanc.store.tables import batch_ids
 from enbanc.store.tables.erasures import Erasures
 
 _PIECE_DIGITS, _RESULT_DIGITS = 9, 5
@@ -10,7 +11,7 @@ _ENTRY = f"FROM inventory WHERE {same('id', '$1')} AND kind ="
 
 async def remove(database: Database, loss: Loss) -> None:
     kind, name = _whole(loss)
-    if kind == "files" and name.count("-") == 1:
+    if loss.kind == "files" and not batch_ids.source_of(name):
         await Erasures(database).erase(name)
     elif kind == "batches":  # An open one works a lost result out again.
         if loss.kind == kind or await database.read(
