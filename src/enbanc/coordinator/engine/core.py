@@ -22,6 +22,7 @@ from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.answers import Answers
 from enbanc.coordinator.verify.ceilings import Ceilings
 from enbanc.coordinator.verify.events import Decided, Dispute, Evidence, Halted, Reason, Step
+from enbanc.coordinator.verify.latecomers import Latecomers
 from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
 from enbanc.coordinator.verify.terms import arrive, with_proofs
@@ -78,6 +79,7 @@ class Engine:
         self._editor = Editor(len(roster.members))
         self._answers = Answers(roster, self._editor, self.counters)
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
+        self._latecomers = Latecomers(self._editor)
         units, tuning = roster.units(), tuning or Tuning()
         self._dispatch = Dispatch(self._editor, tuning)
         shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources
@@ -294,6 +296,8 @@ class Engine:
             self._unverified = True
         if len(taken.contradicted):
             self._dispute(server, taken.contradicted)
+        if late := self._latecomers.disputes(server, taken):
+            self.disputes = late | self.disputes
         if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
             return True
         return min(self._policy.send_at(now), self._drafts.report_at) < self._wake_at
@@ -302,6 +306,7 @@ class Engine:
         """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
         self._editor.set_time(now)
         self._now = now
+        self._latecomers.expire(now)
         for entry in self.states.timed_out(now) if now >= self.states.next_timeout else ():
             self._move(entry, Event.TIME_UP)
         decided = self._verify(now) if self._unverified else []
@@ -415,6 +420,7 @@ class Engine:
     def _advance(self, now: float) -> list[Decided]:
         decided, nodes = self._verdicts.advance(self._names)
         if decided:
+            self._latecomers.note(nodes, self._answers.entries)
             self._drafts.learn(nodes)
             self._policy.learn(nodes, now)
         return [kept for run in decided if (kept := self._take(run, now))]
@@ -422,6 +428,7 @@ class Engine:
     def _take(self, run: Decided, now: float) -> Decided | None:
         """What belongs to the session. After a first token that was drawn again, its tree is of no use."""
         entry, redrawing = self.states.entries[run.session], False
+        self._latecomers.describe(len(run.tokens), entry.arrival.terms, entry.tokens, now)
         if has_seam(entry.settings, run.start):
             first = first_token(run.tokens[0], entry.redraws, self._pieces)
             if first is None:
