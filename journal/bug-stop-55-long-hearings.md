@@ -4,7 +4,7 @@
 
 **Cause.** Every witness read the whole text in one pass, before all other work.
 
-**Fix.** It reads one slice between passes, and the hearing waits 5 ms longer for each token.
+**Fix.** It reads one slice between passes, and the hearing waits 5 ms longer for each token. The case then paused for 2.2 s. It was rerun with the contract as the twentieth session, which is now the first firm's checked one.
 
 **Test.** `test_the_disputed_text_is_read_in_slices_between_passes`.
 

@@ -10,9 +10,19 @@
 - Checked sessions begin with the 20th, at the usual rate. With under 16 open, all short ones are compared.
 - A server that stays in dispute drops its sessions' state, and has a second process score the disputed position. It exits unless they agree.
 
+The case then gave 0 of 40 wrong drafts, with one server and with two.
+
 **Tests.** `test_a_lone_server_that_goes_wrong_ends_without_sending_a_score` and `test_of_two_in_dispute_the_process_that_has_gone_wrong_ends`. The runbook's case waits for a dispute, which its fault no longer lives to cause, so it was rerun with a fault that spares the probes.
 
 **Cost.** One more call of the model for each pass. Where a pass is bound by reading the weights, as for a lone session, that about doubles it, and it abandons the Transformers back end's look-ahead. Injected delays do not charge for the call, so benchmarks with stand-ins understate it. A retrial needs the memory of a second model, and without it ends in a restart.
+
+With [the digests](bug-wrong-36-state-digests.md), a pass of SmolLM2-135M-Instruct took these milliseconds of processor time on one thread. Each is the median of 25 passes, in two turns on a busy machine.
+
+| Sessions, and tokens of each | At 988ffa1c | Now |
+| --- | --- | --- |
+| 1 of 100 | 27, 29 | 57, 57 |
+| 1 of 1,500 | 32, 38 | 76, 77 |
+| 16 of 100 | 58, 59 | 117, 128 |
 
 **Rejected.** A probe inside the pass's own batch would be nearly free. But a back end may compute a batch in any order, so a fault that began amid the pass could miss the probe and spoil the rest.
 
