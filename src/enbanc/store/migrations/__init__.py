@@ -15,6 +15,7 @@ from enbanc.store.migrations import (
     initial,
     installation,
     inventory,
+    live_firm,
     prefix_cache,
     queue,
     restoring,
@@ -54,6 +55,7 @@ MIGRATIONS: Sequence[Migration] = (
         # A part that adds a table or changes a trigger goes after this one.
         *stored_checksums.STEPS,
         *restoring.STEPS,
+        *live_firm.STEPS,
     ),
     # The next one goes above this line.
 )

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from enbanc.store.checksums import CHECKED, MISMATCH, checksum_column, unsound
-from enbanc.store.checksums import checked as checked
 from enbanc.store.database import Definition, DropTrigger, Migration, Only, Trigger
 from enbanc.store.migrations.inventory import LISTED
 

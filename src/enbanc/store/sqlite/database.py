@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import re
 import socket
 import sys
@@ -120,10 +121,28 @@ class SqliteDatabase:
 class _Snapshot:
     def __init__(self, child: "_Child") -> None:
         self._child = child
+        self._has_met_damage = False
+        """SQLite then refuses every write until the transaction ends, even to a batch's temporary table."""
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         same_moment = ("SELECT * FROM temp.moment", (), False)  # A process that was started again lacks it.
-        return _last(await self._child.ask([same_moment, *_statements(sql, arguments, batch)]))
+        if batch and self._has_met_damage:
+            sql = sql.replace("{batch}", _inline(batch, len(arguments)))
+            arguments, batch = (*arguments, *itertools.chain(*batch.rows)), None
+        try:
+            return _last(await self._child.ask([same_moment, *_statements(sql, arguments, batch)]))
+        except Damaged:
+            self._has_met_damage = True
+            raise
+
+
+def _inline(batch: Batch, arguments: int) -> str:
+    """SQL for a batch whose values follow so many other arguments."""
+    names, places = [each.split()[0] for each in batch.columns.split(",")], itertools.count(arguments + 1)
+    rows = [[f"${next(places)}" for _ in names] for _ in batch.rows] or [["NULL"] * len(names)]
+    columns = ", ".join(f"column{n} AS {name}" for n, name in enumerate(names, 1))
+    values = ", ".join(f"({', '.join(row)})" for row in rows)
+    return f"(SELECT {columns} FROM (VALUES {values}) LIMIT {len(batch.rows)}) AS batch"
 
 
 @contextlib.asynccontextmanager

@@ -176,6 +176,9 @@ class Executor:
             reply = ("damaged", connection.complaints.pop()) if connection.complaints else _failure(error)
             if reply[0] == "unavailable" or not connection.in_transaction:
                 raise
+        if reply[0] == "damaged" and self._role == "read":  # SQLite would refuse to release it.
+            connection.rollback()
+            return reply
         if reply[0] != "rows" or reply[1] is None:
             connection.execute("ROLLBACK TO request")
         connection.execute("RELEASE request")

@@ -13,11 +13,11 @@ import msgspec
 
 from enbanc.domain.session import HOLDER, PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
 from enbanc.domain.settings import Settings
+from enbanc.store.checksums import checked
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
-from enbanc.store.errors import KeyRevoked, NoSuchSession, RosterRetired, StoreError
+from enbanc.store.errors import Damaged, KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same, unseen
 from enbanc.store.lookups import Lookups
-from enbanc.store.migrations.stored_checksums import checked
 from enbanc.store.tables import chunks, recipes, segments
 from enbanc.store.tables import scopes as terms
 from enbanc.store.tables.accounts import no_new_rule
@@ -358,10 +358,15 @@ class Sessions:
         groups: defaultdict[tuple[str, str], list[str]] = defaultdict(list)
         for row in found:  # A long prompt gets a write of its own, so that no commit waits long.
             groups[lock_for(*row), row[0] if row[-1] else ""].append(row[0])
-        erased = 0
+        erased, damage = 0, None
         for (lock, _), sessions in groups.items():
             writes = [Statement(_EXPIRING, batch=_ids(sessions))] * expired + _burying(sessions)
-            erased += len((await self._database.transact(*writes, lock=lock) or [()])[-1])
+            try:
+                erased += len((await self._database.transact(*writes, lock=lock) or [()])[-1])
+            except Damaged as error:  # It must not keep the others.
+                damage = error
+        if damage and not (expired and erased):  # Retention goes on while it can erase any.
+            raise damage
         return erased
 
     async def deleted_at(self, session: str) -> float | None:
