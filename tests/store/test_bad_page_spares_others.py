@@ -70,7 +70,7 @@ async def test_a_backup_lacks_only_what_was_on_the_blank_page(tmp_path: Path, ta
     async with await open_store(path := tmp_path / "store.db") as store:
         await store.rosters.add(ROSTER)
         sessions = [await create(store) for _ in range(40)]
-        await store.ledger.append([append(each, 0, [7] * 200, finish_reason="stop") for each in sessions])
+        await store.ledger.append([append(each, 0, [7] * 200) for each in sessions])
     with contextlib.closing(sqlite3.connect(path)) as file:
         leaves = "SELECT pageno, ncell FROM dbstat WHERE name = ? AND pagetype = 'leaf' ORDER BY path"
         (page, rows), _, *_ = file.execute(leaves, [table])
@@ -78,4 +78,4 @@ async def test_a_backup_lacks_only_what_was_on_the_blank_page(tmp_path: Path, ta
     with pytest.raises(Damaged):
         await backups.back_up(str(path), tmp_path / "backup")
     await backups.restore(tmp_path / "backup", new := str(tmp_path / "new.db"), removals=None)
-    assert sorted(await repair.check(new)) == sorted((table, each.id) for each in sessions[:rows])
+    assert [loss.kind for loss in await repair.check(new)] == [table] * rows

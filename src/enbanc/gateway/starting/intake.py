@@ -29,6 +29,7 @@ from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.http.replies import ApiError, StoreAway, invalid_key
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.masking import previews
+from enbanc.gateway.masking.forgotten import require_told
 from enbanc.gateway.masking.masker import Context
 from enbanc.gateway.masking.sources import named_by
 from enbanc.gateway.masking.withdrawing import Withdrawals
@@ -217,6 +218,8 @@ class Intake:
         sent: list[_Write] = []
         try:
             context, drawn_at = await self._drafts.context(user, asked[0]), time.monotonic()
+            is_seen = not (asker.line or asked[0].id_prefix.startswith(PREFILL))
+            await require_told(self._store, context, is_seen=is_seen)
             drafts: list[Draft] = []
             for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
                 draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
