@@ -6,7 +6,6 @@ import sqlite3
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from enbanc.store import open_store
 from enbanc.store.sqlite.executor import Connection
@@ -139,9 +138,11 @@ async def test_a_nudge_that_is_out_of_date_writes_nothing(tmp_path: Path) -> Non
         await until(lambda: len(feeds.live) == len(COORDINATORS) and total("finished") == 1)
         opened = total("opened")
         for owner in COORDINATORS:
-            feeds.nudge(replace(before.session, count=0, finish_reason=None, owner=owner), new=True)
-        await until(lambda: total("opened") == opened + len(COORDINATORS))
+            feeds.tell(owner, Nudge(transcript.id))
+        (later,) = await ada.write([request(2)])
+        await until(lambda: total("finished") == 2)
+        assert total("opened") == opened + 1
         await until(lambda: not any(status.sessions for status in feeds.statuses))
         await feeds.close()
-        assert heard == []
+        assert {each.session for each in heard} == {later.id}
         assert await store.sessions.read(transcript.id) == before

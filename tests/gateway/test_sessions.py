@@ -64,11 +64,11 @@ async def test_an_idempotency_key_gives_one_session_to_each_user(rig: Rig) -> No
     assert await create(rig.user) == session
 
 
-async def test_a_nudge_brings_a_session_along(rig: Rig) -> None:
+async def test_a_nudge_names_each_new_session(rig: Rig) -> None:
     short, long = await rig.user.create("The Licensee"), await rig.user.create("indemnify " * 4000)
     await until(lambda: sum(isinstance(each, Nudge) for each in rig.puppet.heard) == 2)
     assert [each for each in rig.puppet.heard if isinstance(each, Nudge)] == [
-        Nudge(each, replace(await rig.store.sessions.get(each), prompt_text="")) for each in (short, long)
+        Nudge(each) for each in (short, long)
     ]
 
 

@@ -29,7 +29,6 @@ from enbanc.coordinator.prefix_cache.caching import Caching
 from enbanc.coordinator.repeating import repeat
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.coordinator.timing import keeper
-from enbanc.domain.session import Session, Transcript
 from enbanc.memory import return_freed_memory
 from enbanc.sockets import open_listeners
 from enbanc.store import Append, Damaged, Receipt, Store, StoreError
@@ -234,8 +233,6 @@ class Coordinator:
 
     def _request(self, gateway: Follower, message: ToCoordinator) -> None:
         match message:
-            case Nudge(new=Session(count=0) as new):
-                self._intake.take([Transcript(new, 0, [])])
             case Nudge(session):
                 self._intake.want([session])
             case Cancel(session, deleted):

@@ -250,7 +250,6 @@ async def test_no_history_gets_a_hidden_term_to_a_firm(tapped: tuple[Cluster, Pa
         assert any(received(each.phrase(term)) for each in arrived), "the tap would not have shown it"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-49: it trusts a gateway's old copy")
 async def test_a_coordinator_that_wakes_sends_no_withdrawn_prompt(tapped: tuple[Cluster, Path]) -> None:
     """The session fails as it does after a Hide at another gateway, whose word of that comes late."""
     (cluster, tap), prompts = tapped, []

@@ -48,6 +48,7 @@ from enbanc.store.tables.recipes import is_long
 from enbanc.store.tables.scopes import Change
 from enbanc.store.tables.sessions import Conditions, Outdated, Sibling, holder, new_id, scopes_of
 from enbanc.store.tables.timings import Preparation
+from enbanc.wire.feed import Nudge
 
 _LAST_WRITES_S = 2.0
 _TURN_S = 5.0
@@ -354,7 +355,7 @@ class Intake:
             for each in write.siblings
         ]
         for session in sessions:
-            self._coordinators.feeds.nudge(session, new=created)
+            self._coordinators.feeds.tell(session.owner, Nudge(session.id))
         return [(session, created) for session in sessions]
 
     async def _undo(self, write: _Write, asker: Asker) -> None:
