@@ -52,14 +52,14 @@ groups:
 
       - alert: RedundancyLost
         expr: >-
-          max by (name) (enbanc_problem{kind="node"} and on (job, instance) enbanc_coordinators > 0)
+          max by (name) (enbanc_problem{kind="node"} > 0 and on (job, instance) enbanc_coordinators > 0)
           or on () (min(up{job="enbanc"}) == 0)
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: '{{ or $labels.name "A gateway" }} is down or cut off.'}
 
       - alert: StoreDamaged
-        expr: max(enbanc_problem{kind="damage"})
+        expr: max(enbanc_problem{kind="damage"} > 0)
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The store has lost rows, and the copies that have them will expire."}
@@ -78,14 +78,14 @@ groups:
 
       - alert: ServerLost
         expr: >-
-          max by (firm, server) (label_replace(label_replace(enbanc_problem{kind="server"},
+          max by (firm, server) (label_replace(label_replace(enbanc_problem{kind="server"} > 0,
           "firm", "$1", "name", "(.*)/.*"), "server", "$1", "name", ".*/(.*)"))
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.firm }}/{{ $labels.server }} has stopped serving."}
 
       - alert: Misconfigured
-        expr: max(enbanc_problem{kind="other"})
+        expr: max(enbanc_problem{kind="other"} > 0)
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "There is no roster, or a node speaks another version of the protocol."}

@@ -66,7 +66,7 @@ async def test_a_fault_is_named_by_the_status_and_the_metrics_until_it_ends(
 ) -> None:
     async def both_name(*expected: tuple[str, str]) -> bool:
         async with rig.admin.request("GET", "/metrics") as response:
-            series = re.findall(r'^enbanc_problem{kind="(.*)",name="(.*)"}', await response.text(), re.M)
+            series = re.findall(r'^enbanc_problem{kind="(.*)",name="(.*)"} 1', await response.text(), re.M)
         problems = (await rig.admin.get("/v1/admin/status"))["problems"]
         return series == list(expected) and [name in each for each in problems] == [True] * len(expected)
 

@@ -8,6 +8,7 @@ FirmState = Literal["serving", "degraded", "silent", "unseated", "unknown"]
 """A degraded firm answers, but has a server that does not. A silent one pauses sessions.
 An unseated one is connected, but no session can use it."""
 Limit = Literal["compute", "link", "distance", "space", "stalls"]
+ConcernKind = Literal["damage", "store", "node", "firm", "server", "sessions", "certificate", "other"]
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True):
@@ -86,7 +87,7 @@ class Slow(msgspec.Struct, frozen=True):
 class Concern(msgspec.Struct, frozen=True):
     """A problem, as the metrics and alerts tell it from others."""
 
-    kind: Literal["damage", "store", "node", "firm", "server", "sessions", "certificate", "other"]
+    kind: ConcernKind
     name: str
     """Of the gateway or coordinator, the firm, the server or the certificate's holder."""
     sentence: str

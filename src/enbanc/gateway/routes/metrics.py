@@ -3,12 +3,13 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from operator import attrgetter
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from enbanc.domain.health import Concern
+from enbanc.domain.health import Concern, ConcernKind
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.limits.shares import Shares
 from enbanc.gateway.queue.admission import Admission
@@ -154,6 +155,8 @@ def _concerns(concerns: list[Concern], statuses: list[Status]) -> Iterator[Metri
     )
     for labels in (named := sorted({(each.kind, each.name) for each in concerns})):
         problem.add_metric(labels, 1)
+    for kind in sorted(set(get_args(ConcernKind)).difference(kind for kind, _ in named)):
+        problem.add_metric([kind, ""], 0)
     yield problem
     awaited = {name for kind, name in named if kind == "firm"}
     silent = GaugeMetricFamily("enbanc_firm_silent", "Whether sessions wait for the firm.", labels=["firm"])
