@@ -10,6 +10,7 @@ import pytest
 from enbanc.store import open_store
 from enbanc.store.sqlite.executor import Connection
 from enbanc.store.tables import segments
+from enbanc.wire.feed import Nudge
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.identity.credentials import Credentials, Role
 from tests.coordinator.consortium import COORDINATORS, FIRMS, installed
