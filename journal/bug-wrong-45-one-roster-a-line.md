@@ -6,8 +6,8 @@
 
 **Fix.** The choices are one write (`bug-loss-41-started-lines.md`). Default seeds come from the session's id and the batch's key, and the date from the batch.
 
-**Part is open.** A line that a restore runs again can meet another roster, or other Hides, and then has another text under the same id. Ids cannot depend on those, since a tombstone must name its line even in an older backup.
+That alone failed: a line that a restore runs again can meet another roster or other Hides. So in a restored or moved store, new lines' ids end in eight digits of its lineage, and schema 8 lets such an id erase its line too. A digest of the roster and prompt would have kept more ids, but would put a trace of the prompt into records of removals. A recovery from the archive that loses its last commits keeps the lineage, and has only the seeds to rely on.
 
-**Tests.** `test_a_gateway_may_stop_at_any_write_though_the_roster_changes_and_the_input_goes`, `test_an_id_that_a_restored_batch_gives_again_names_the_same_text`, whose case with a new roster is expected to fail.
+**Tests.** `test_a_gateway_may_stop_at_any_write_though_the_roster_changes_and_the_input_goes`, `test_a_line_that_a_restore_runs_again_gets_new_ids_which_still_erase_it`.
 
 **Cost.** A chat template is told the day on which the batch was made.

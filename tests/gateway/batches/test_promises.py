@@ -248,7 +248,10 @@ async def test_a_restored_batch_goes_on_and_later_removals_are_repeated(
         assert await new.content(later) == line("c")
         assert (await new.ended(cancelled, writing=False)).status == "cancelled"
         records = await new.records((await new.ended(going)).output_file_id)
-        assert [each["response"]["body"].get("id") for each in records] == right
+        era = await rig.store.batches.era()  # The first two had started at the backup.
+        assert [each["response"]["body"].get("id") for each in records] == right[:2] + [
+            x + era for x in right[2:]
+        ]
         await new.api.files.delete(going.input_file_id)
         await erased(rig.store, "ibises 0")
 

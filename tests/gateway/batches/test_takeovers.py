@@ -126,6 +126,7 @@ async def test_one_write_keeps_each_prompts_names_and_stores_a_long_prompt_once(
 async def test_lines_that_an_earlier_version_started_go_on(desk: Desk) -> None:
     batch, database = await desk.submit([line("a"), line("b", n=3)]), desk.rig.store.database
     sessions = await desk.open_sessions(4)
+    settings = (await desk.rig.store.sessions.get(sessions[-1])).settings
     await desk.rig._gateways[-1].aclose()
     await database.write("DELETE FROM batch_results")
     await database.write("DELETE FROM inventory WHERE kind = 'batch_results'")
@@ -134,6 +135,7 @@ async def test_lines_that_an_earlier_version_started_go_on(desk: Desk) -> None:
     await desk.rig.only_gateway()
     desk = Desk(desk.rig)
     assert await desk.open_sessions(4) == sessions
+    assert (await desk.rig.store.sessions.get(sessions[-1])).settings == settings
     assert (await desk.ended(batch)).request_counts.completed == 2
 
 
@@ -195,41 +197,29 @@ async def test_a_damaged_session_holds_up_its_own_line_alone(desk: Desk, address
     assert (await obstacles(desk, batch, "store_damaged")).line == 1
 
 
-@pytest.mark.parametrize(
-    "new_roster",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a line's ids do not depend on its roster"
-            ),
-        ),
-    ],
-)
 @pytest.mark.usefixtures("two_wait")
-async def test_an_id_that_a_restored_batch_gives_again_names_the_same_text(
-    desk: Desk, address: str, tmp_path: Path, tokenizer: Tokenizer, new_roster: bool
+async def test_a_line_that_a_restore_runs_again_gets_new_ids_which_still_erase_it(
+    desk: Desk, address: str, tmp_path: Path, tokenizer: Tokenizer
 ) -> None:
     batch = await desk.submit([line("a"), line("b"), line("c", n=2)])
     await desk.open_sessions(2)
     await backups.back_up(address, tmp_path / "backup")
 
-    async def recipes(desk: Desk) -> dict[str, Any]:
+    async def last_ids(desk: Desk) -> list[str]:
         *_, last = await desk.records((await desk.ended(batch)).output_file_id)
-        ids = [choice["session"] for choice in last["response"]["body"]["choices"]]
-        return {
-            each.id: (each.roster, each.settings.seed) for each in await desk.rig.store.sessions.get_many(ids)
-        }
+        return [choice["session"] for choice in last["response"]["body"]["choices"]]
 
-    before = await recipes(desk)
-    await backups.restore(tmp_path / "backup", str(tmp_path / "new.db"), removals=address)
-    async with rig_on(tmp_path / "new.db", tokenizer) as rig:
-        if new_roster:
+    given = await last_ids(desk)
+    for name in "second.db", "third.db":
+        await backups.restore(tmp_path / "backup", str(tmp_path / name), removals=address)
+        async with rig_on(tmp_path / name, tokenizer) as rig:
             await replace_roster(rig)
-        after = await recipes(Desk(rig, Client(rig.http, rig.url, desk.user.key)))
-    assert len(set(after.values())) == 2
-    assert after == {name: before.get(name, recipe) for name, recipe in after.items()}
+            given += await last_ids(new := Desk(rig, Client(rig.http, rig.url, desk.user.key)))
+            assert len(set(given)) == len(given)
+            await new.user.call("DELETE", f"/v1/sessions/{given[-1]}")
+            assert await new.content(batch.input_file_id) == line("a") + line("b")
+            await new.api.files.delete((await new.ended(batch)).output_file_id)
+            assert (await new.user.get("/v1/sessions"))["data"] == []
 
 
 async def test_a_wrong_date_does_not_stop_a_batch_but_its_keys_end_does(

@@ -63,6 +63,7 @@ class Run:
         self._unmaskable: Obstacle | None = None
         """Set once this gateway could not mask a line. It leaves all such lines to the next run."""
         self._left_hides = False
+        self._era = ""
         self._unsaved_hides: dict[str, LineResult] = {}
         """The first line with each `LineResult.unsaved_hides`."""
 
@@ -100,7 +101,7 @@ class Run:
         )
 
     async def _work(self) -> None:
-        self._progress = await self._recount()
+        self._progress, self._era = await self._recount(), await self._store.batches.era()
         self._ahead = await self._next_line()
         while self._ahead or self._wave or self._open:
             await self._settle()
@@ -228,11 +229,18 @@ class Run:
                 return
 
     async def _saved_choices(self, wave: list[Line]) -> Counter[int]:
-        """By place. A line has sessions and no row if version 0.4.0 started it, or its row was given up."""
-        sound = (line.result for line in wave if not line.result.failure)
-        places = {name: each.place for each in sound for name in results.sessions_of(self._batch, each)}
-        found = await self._store.history.progress(list(places)) if places else {}
-        return Counter(places[name] for name in found)
+        """By place. A line has sessions and no row if version 0.4.0 started it, or its row was given up.
+
+        It then takes their era, and otherwise the present one.
+        """
+        saved = Counter[int]()
+        for era in dict.fromkeys(("", self._era)):
+            sound = [line for line in wave if not (line.result.failure or saved[line.result.place])]
+            for line in sound:
+                line.result = replace(line.result, era=era)
+            if ids := [name for line in sound for name in results.sessions_of(self._batch, line.result)]:
+                saved.update(map(batch_ids.place_of, await self._store.history.progress(ids)))
+        return saved
 
     async def _start(self, user: User, wave: list[Line], saved: Counter[int]) -> list[Line]:
         """Returns the lines that have failed. Those that must be tried again are the next wave."""

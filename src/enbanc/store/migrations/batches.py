@@ -12,6 +12,18 @@ _ITS_PIECES = rechecked(f"id > {_LINE} AND id <= {_LINE} || '9999'")
 _STOP = """UPDATE batches SET stop_reason = '{}', stopped_at = NEW.deleted_at
            WHERE finish_reason IS NULL AND stop_reason IS NULL AND {};"""
 
+
+def erasing_lines(length: str) -> Trigger:
+    """`length` is the SQL that tells the id of a line's session by its length."""
+    return Trigger(
+        "erase_line",
+        after="INSERT ON tombstones",
+        when=f"length({_BARE}) {length}",
+        body=f"""DELETE FROM file_pieces WHERE {_ITS_PIECES};
+                 DELETE FROM inventory WHERE (kind = 'file_pieces') IS TRUE AND {_ITS_PIECES};""",
+    )
+
+
 STEPS: Migration = (
     """CREATE TABLE files (
         id TEXT PRIMARY KEY, user_id TEXT NOT NULL, created_at FLOAT NOT NULL, minute BIGINT NOT NULL,
@@ -28,13 +40,7 @@ STEPS: Migration = (
     "CREATE INDEX batches_open ON batches (user_id) WHERE finish_reason IS NULL",
     "CREATE TABLE batch_results (id TEXT PRIMARY KEY, content {blob} NOT NULL)",
     "CREATE TABLE erasures (id TEXT PRIMARY KEY, due BIGINT NOT NULL)",
-    Trigger(
-        "erase_line",
-        after="INSERT ON tombstones",
-        when=f"length({_BARE}) = 40",
-        body=f"""DELETE FROM file_pieces WHERE {_ITS_PIECES};
-                 DELETE FROM inventory WHERE (kind = 'file_pieces') IS TRUE AND {_ITS_PIECES};""",
-    ),
+    erasing_lines("= 40"),
     Trigger(
         "erase_file",
         after="INSERT ON tombstones",

@@ -1,11 +1,13 @@
 """Batches, and a row for each line that has started or failed. It names sessions, and has no text."""
 
+import hashlib
 import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 
+from enbanc.store.backup.stamps import LINEAGE, document
 from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, Row, Statement, same
 from enbanc.store.integrity.inventory import lost_row, read_whole, unseen
@@ -55,6 +57,8 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """If it failed with Hides that could not be kept, the key of their matter, or "" if that is unknown."""
     open: bool = False
     """Whether it only says that the line has started."""
+    era: str = ""
+    """In which it started. It ends its sessions' ids."""
 
 
 class Obstacle(NamedTuple):
@@ -117,7 +121,7 @@ class BatchLine(NamedTuple):
     """How many of its choices exist already. Version 0.4.0 saved them one by one."""
 
     def session(self, choice: int) -> str:
-        return batch_ids.session(self.batch, self.result.place, self.saved + choice)
+        return batch_ids.session(self.batch, self.result.place, self.saved + choice, self.result.era)
 
     @property
     def guard(self) -> Statement:
@@ -209,6 +213,10 @@ class Batches:
             record = files.FileRecord(file, batch.user, now, "batch_output", name, size, count, lifetime_s)
             statements += [files.adding(record), Statement(_ERASE_IF_DELETED, (file,))] * bool(count)
         await self._database.transact(*statements)
+
+    async def era(self) -> str:
+        lineage = await document(self._database, LINEAGE)
+        return hashlib.sha256(lineage).hexdigest()[:8] if lineage else ""
 
     async def record(self, batch: str, results: Sequence[LineResult]) -> None:
         """For lines that have no row. One that has started meanwhile stays so."""

@@ -89,7 +89,9 @@ class Erasures:
                     prefix + batch_ids.session(batch, at, 999) for at in (min(places) - 1, max(places))
                 )
                 while ids := await self._held("sessions", (after, end), _SESSIONS_AT_ONCE):
-                    if own := await self._still_held(file, [x for x in ids if int(x[-8:-3]) in places]):
+                    if own := await self._still_held(
+                        file, [x for x in ids if batch_ids.place_of(x) in places]
+                    ):
                         await Sessions(self._database).delete_together(record.user, own)
                     after = ids[-1]
             await self._remove("batch_results", [batch_ids.result(batch, place) for place in places])
