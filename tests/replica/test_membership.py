@@ -64,7 +64,10 @@ class Machines:
 
         def heard(peers: MagicMock, own: str) -> dict[int, Status]:
             others = {n: running[at] for n, at in peers.members.nodes.items() if at in running and at != own}
-            return {n: Status(name="", members=p.members, origin=m.origin) for n, (_, m, p) in others.items()}
+            return {
+                n: Status(name="", members=p.members, origin=m.origin, recorded=m.recorded)
+                for n, (_, m, p) in others.items()
+            }
 
         for name, nodes in places.items():
             config = MagicMock(nodes=list(nodes.lower()), node=min(nodes).lower())
@@ -80,7 +83,7 @@ class Machines:
             await membership.learn()
         seated = {}
         for at, (name, membership, peers) in running.items():
-            if not membership.origin and peers.members.index(at) is not None:
+            if not membership.objection() and peers.members.index(at) is not None:
                 seated[name] = "".join(peers.members.nodes.values())
                 if name in "abc":
                     await membership.confirm(MagicMock())

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import fcntl
 import functools
+import ipaddress
 import socket
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 import msgspec
 import structlog
 from msgspec.structs import replace
 
+from enbanc.replica import stopping
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.repairer import Repairer
 from enbanc.replica.archive.shipper import Shipper
@@ -35,6 +37,9 @@ from enbanc.wire import address
 from enbanc.wire.identity.certificates import Identity
 from enbanc.wire.identity.credentials import Credentials, Role
 
+_UNFIXED = ipaddress.ip_address("127.0.1.1")
+"""What Debian's /etc/hosts gives for the name of a machine that has no fixed address."""
+
 log = structlog.get_logger()
 
 
@@ -47,7 +52,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
         revocations.require_valid(credentials, shown)
         client = await stack.enter_async_context(https(identity, 2 * config.failover_after_s))
         try:
-            bind = config.bind or str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0])
+            bind = config.bind or listening_address(host, config.nodes)
             folder.mkdir(parents=True, exist_ok=True)
             fcntl.flock(stack.enter_context((folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
             disk = Disk(folder, stack.enter_context(scratch(folder / "run" / "scratch")))
@@ -68,12 +73,31 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
                     await stop.wait()
                 finally:
                     stop.set()
-                for task in running:
-                    task.cancel()
+                stack.enter_context(stopping.bounded())
+                await stopping.end(running)
             if node.parked:
                 await node.parking.park(node.parked)
         except* StoreError as failure:
             raise StoreError(_first_cause(failure)) from None
+
+
+def listening_address(host: str, nodes: Sequence[str]) -> str:
+    """A machine's own name often gives a loopback address there alone. The node then listens on all."""
+    own = _resolve(host)
+    with contextlib.suppress(socket.gaierror):  # Another node's name may not resolve yet.
+        others = (_resolve(address.split(node)[0]) for node in nodes)
+        if (
+            not own.is_loopback
+            or host == str(own)
+            or (own != _UNFIXED and all(n.is_loopback for n in others))
+        ):
+            return str(own)
+    log.info("listening on every address, since this node's name gives loopback here; `bind` overrides that")
+    return str(type(own)(0))
+
+
+def _resolve(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    return ipaddress.ip_address(socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)[0][4][0])
 
 
 class Node:
@@ -99,7 +123,8 @@ class Node:
         promised = self._disk.timelines.promise.number
         status = replace(status, expires_at=shown.expires_at, grant=(shown.name, f"{shown.grant:x}"))
         status = replace(status, address=self._config.node, members=self._peers.members, promised=promised)
-        status = replace(status, origin=self.membership.origin)
+        status = replace(status, origin=self.membership.origin, recorded=self.membership.recorded)
+        status = replace(status, trouble=status.trouble or self._seating.trouble)
         return replace(status, founders=self._seating.status.founders, stray_seats=len(self._seating.strays))
 
     async def _part(self) -> None:
@@ -147,7 +172,7 @@ class Node:
     async def _live(self, credentials: Credentials) -> None:
         """The database recovers while the node waits for the others, since an election needs both."""
         config, disk = self._config, self._disk
-        index = await self._seating.index(lambda: self.membership.origin)
+        index = await self._seating.index(self.membership.objection)
         recovery = asyncio.create_task(recover(config, index, self._bind, disk)) if disk.whole else None
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -179,9 +204,10 @@ class Node:
             tasks.create_task(self.membership.confirm(member))
             tasks.create_task(self.membership.lead(member))
             tasks.create_task(self._seating.guard(member))
-            tasks.create_task(self._seating.settle(index, self._disk))
+            tasks.create_task(self._seating.settle(index, self._disk, self._bind))
             tasks.create_task(keeper.run(recovery))
-            tasks.create_task(keeper.inspect())
+            tasks.create_task(keeper.inspect(lambda: bool(archiver.state.since)))
+            tasks.create_task(keeper.guard_settings())
             tasks.create_task(archiver.run())
             tasks.create_task(repairer.run())
             if shipper:

@@ -8,7 +8,7 @@ import structlog
 from enbanc.replica.config import member_name
 from enbanc.replica.election.members import Members
 from enbanc.replica.health.fitness import problems
-from enbanc.replica.health.status import Peers, Status, https, newest_members
+from enbanc.replica.health.status import Peers, Status, discover, https, newest_members
 from enbanc.store.address import is_replicated
 from enbanc.store.postgres import moves
 from enbanc.store.postgres.servers import parse_address
@@ -55,3 +55,5 @@ class StoreWatch:
             found = self.problems()
             if known != (known := [problem.partition(":")[0] for problem in found]):  # figures follow colons
                 structlog.get_logger().warning("the store's state", problems=" ".join(found) or "none")
+            if not nodes.current() and (elsewhere := await discover(self._address))[1]:
+                nodes.follow(elsewhere[0])

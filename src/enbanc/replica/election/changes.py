@@ -7,12 +7,12 @@ from pathlib import Path
 
 from enbanc.replica.config import check_nodes
 from enbanc.replica.election.members import Members
-from enbanc.replica.health.status import Status, discover, https, survey, tell
+from enbanc.replica.health import fitness
+from enbanc.replica.health.status import IN_SERVICE, Status, discover, https, survey, tell
 from enbanc.store import StoreError
 from enbanc.store.postgres.servers import parse_address
 
 CHANGE, FORCE = "/members", "/members/force"
-_IN_SERVICE = "primary", "standby"
 _POLL_S = 0.3
 _PATIENCE_S = 20.0
 """How long an obstacle may last. An election or a node's restart is over by then."""
@@ -42,7 +42,7 @@ async def change(store: str, wanted: Sequence[str], report: Callable[[str], None
                 forced = _forced(members, heard, wanted, allowed=force)
                 await _tell_all(wanted, identity, FORCE, forced)
             hopeful_at = time.monotonic()
-        busy = [f"{node} is {role}" for node, role in awaited.items() if role not in _IN_SERVICE]
+        busy = [f"{node} is {role}" for node, role in awaited.items() if role not in IN_SERVICE]
         doing = ", ".join(busy) or "the nodes are recording the change"
         if said != (said := obstacle or (doing if primaries else "there is no primary")) and said:
             report(f"Waiting: {said}.")
@@ -50,7 +50,7 @@ async def change(store: str, wanted: Sequence[str], report: Callable[[str], None
 
 
 def _settled(status: Status, members: Members) -> bool:
-    return status.role in _IN_SERVICE and status.members == members and not status.stray_seats
+    return status.role in IN_SERVICE and status.members == members and not status.stray_seats
 
 
 def _obstacle(members: Members, theirs: dict[str, Status | None]) -> str:
@@ -63,8 +63,13 @@ def _obstacle(members: Members, theirs: dict[str, Status | None]) -> str:
             return f"{node} calls itself {status.address}: write its address as its `nodes` does"
         strange = set(status.members.nodes.values()).isdisjoint(members.nodes.values())
         if members.index(node) is None and (strange or status.role not in ("starting", "waiting")):
-            return f"{node} is not waiting to join: empty its data_dir, and list a member in its `nodes`"
-    return ""
+            return f"{node} is not waiting to join: give it a new data_dir, and a member in its `nodes`"
+    if members.joint and set(theirs) not in map(members.addresses, members.groups):
+        return "another change is half done: first give its list to end it, or the former one to call it off"
+    wanted = {
+        n: status for node, status in theirs.items() if status and (n := members.index(node)) is not None
+    }
+    return " ".join(fitness.cuts(wanted)).removesuffix(".")
 
 
 def _forced(members: Members, heard: dict[int, Status], wanted: Sequence[str], *, allowed: bool) -> Members:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 
@@ -16,6 +17,7 @@ from enbanc.replica.election.rules import EMPTY, Position, Term, Vote
 from enbanc.replica.election.timelines import format_lsn
 from enbanc.replica.election.witnesses import Witnesses
 from enbanc.replica.health import fitness
+from enbanc.replica.health.links import Links
 from enbanc.replica.health.losses import Losses
 from enbanc.replica.health.pulse import Pulse
 from enbanc.replica.health.status import POLL_S, Peers, Role, Status, newest_members
@@ -30,10 +32,11 @@ _ESTRANGED_S = 10.0
 _HURRY_S = 3.0
 _CATCHING_UP_S = 5.0
 _COMPARING_S = 10.0
+_PLEA_S = 10.0
 _MENDED_S = 60.0
 """How long a disk must have been well before its relay goes. Each change restarts the log's receiver."""
 
-RIVALS = "the store nodes hold different databases; empty the data_dir of the one that is wrong"
+RIVALS = "the store nodes hold different databases; move aside the data_dir of the one that is wrong"
 
 log = structlog.get_logger()
 
@@ -52,9 +55,9 @@ class Member:
         """If known, a place beyond which no earlier PostgreSQL of this node has confirmed anything.
         A vote is proven if replay has got that far."""
         self.astray = False
-        """Whether PostgreSQL aims for a timeline that it never entered. It must start afresh to vote."""
+        """Whether PostgreSQL must start afresh to vote, as when it aims for a timeline that it lacks."""
         self.broken_log = ""
-        """What is wrong, if replay has ended short of what the disk once had. The keeper acts on both."""
+        """What is wrong, if it cannot read log that the disk once had. The keeper acts on both."""
         self.term: Term | None = None
         self.reading: Reading | None = None
         self.empty = False
@@ -81,7 +84,10 @@ class Member:
         self._disk = disk
         self._etcd = etcd
         self._peers = peers
-        self._pulse = Pulse(disk.pulse, config.failover_after_s, self._logged)
+        self._pulse = Pulse(disk.pulse, config.failover_after_s, self._logged, disk.note)
+        self._links = Links(peers)
+        self._plea = "", 0.0
+        """The last advice to the operator, and until when the status shows it."""
         self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
         self._proven = False
         self._distrusts = 0
@@ -114,6 +120,8 @@ class Member:
             bad_editions=tuple(self.bad_editions),
             flush_s=self._pulse.flush_s,
             hears=tuple(self._peers.current()),
+            reaches=self._links.reaches,
+            trouble=self._trouble(),
             resent=self._losses.shares,
             callers=tuple(reading.callers) if reading else None,
             seekers=tuple(reading.seekers) if reading else (),
@@ -174,6 +182,17 @@ class Member:
     def hears_checked_primary(self) -> bool:
         primary = self.working_primary()
         return any(index == primary and not peer.unchecked for index, peer in self._peers.current().items())
+
+    @property
+    def hears_damaged_copy(self) -> bool:
+        """Whether another node runs a damaged database, which may have the pages that this one has lost."""
+        return any(peer.reprieved for peer in self._peers.current().values())
+
+    @property
+    def owes_vote(self) -> bool:
+        """Whether only its PostgreSQL or Patroni keeps it from voting in this recess."""
+        term, able = self.term, self._fit_to_vote and self.disk_takes_writes and not self.guest
+        return bool(able and term and term.in_recess and not (self._vote and self._vote.recess == term.id))
 
     @property
     def needs_reprieve(self) -> bool:
@@ -273,6 +292,7 @@ class Member:
                 self._qualify,
                 self._admit,
                 self._keep_slot,
+                self._links.run,
                 self._excuse,
                 self._relay,
             ):
@@ -325,7 +345,7 @@ class Member:
         term = record.term
         if term and term != self.term:
             log.info("term", primary="none" if term.primary is None else member_name(term.primary))
-            self.term, self._target = term, None
+            self.term, self._target, self._plea = term, None, ("", 0.0)
             self._primary_seen_at = self._term_began_at = time.monotonic()
         if not (term and term.primary == self.index):
             self._disk.permit.unlink(missing_ok=True)
@@ -462,12 +482,12 @@ class Member:
                     "another store node has lost its database too, or has an old one, "
                     "so the last commits may be only here; "
                     "bring the other's disk back, repair this one and restart it, "
-                    "or give them up by emptying this one's data_dir"
+                    "or give them up by moving this one's data_dir aside, and keep it"
                 )
             elif surplus and election.all_lost(recess, self._ballots(), self.members):
                 await self._implore(
                     "all nodes that held the database have lost it; bring one's disk back, "
-                    "or empty every data_dir and restore a backup"
+                    "or move every data_dir aside and restore a backup"
                 )
         elif self.guest or self.patronis_host or not self._fit_to_vote:
             return
@@ -488,21 +508,35 @@ class Member:
             return
         (timeline, lsn), flushed = end.replayed, max(end.received, self._disk.flushed)
         lagging = lsn < max(flushed, self.resumed_at or 0) and await self._disk.has_record(lsn)
+        rotten = (seal := self.verification.seal) and await self._disk.has_bad_record(seal.lsn, end.replayed)
         if lagging or distrusts != self._distrusts:
             return
-        if not timelines.accounts_for(lsn, flushed):
+        if not (whole := timelines.accounts_for(lsn, flushed)) and self._config.check_pages:
             self.broken_log = f"its log reached {format_lsn(flushed)}, and is unreadable at {format_lsn(lsn)}"
+        elif rotten and self._config.check_pages:  # As primary it would hand that on to every standby.
+            self.broken_log = "the log that it has replayed is damaged"
         elif not fresh and timelines.aims_beyond(timeline):
             self.astray = True
         else:
             resumed = self.resumed_at is not None and timelines.accounts_for(lsn, self.resumed_at)
-            vote = Vote(recess.id, end.replayed, self._proven or resumed, end.system)
-            self._vote = replace(vote, members=self.members.version, received=end.received)
+            vote = Vote(recess.id, end.replayed, whole and (self._proven or resumed), end.system)
+            self._vote = replace(vote, members=self.members.version, received=timelines.torn_to(lsn))
             log.info("voted", timeline=timeline, lsn=lsn, proven=vote.proven)
+
+    def plead(self, advice: str) -> None:
+        """The status shows it for as long as it is repeated."""
+        log.error(advice)
+        self._plea = f"{advice[0].upper()}{advice[1:].removesuffix('.')}.", time.monotonic() + _PLEA_S
+
+    def _trouble(self) -> str:
+        advice, until = self._plea
+        return (
+            advice if time.monotonic() < until else fitness.SURPASSED * os.path.exists(self._disk.surpasses)
+        )
 
     async def _implore(self, advice: str) -> None:
         """Says what only the operator can mend, and waits for 5 s or the next term."""
-        log.error(advice)
+        self.plead(advice)
         term, until = self.term, time.monotonic() + 5
         while self.term == term and time.monotonic() < until:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
@@ -515,7 +549,6 @@ class Member:
         """A log may end in part of a record, as when its disk filled, and promotion drops that part.
 
         A standby that has the part asks for the log from its end, and is refused until the log is that long.
-        A vote leaves the part out if it was cast before PostgreSQL first tried to follow somebody.
         """
         reading = self.reading
         if not (reading and reading.primary and self._vote):

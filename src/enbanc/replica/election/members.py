@@ -80,10 +80,16 @@ class Members(msgspec.Struct, frozen=True):
         return None
 
     def towards(self, wanted: Sequence[str], timeline: int) -> Self:
-        """The first step of a change, by the primary of this timeline. One that is joint must end first."""
-        if self.joint or timeline < self.version.timeline or set(wanted) == self.addresses(self.wanted):
+        """The first step of a change, by the primary of this timeline.
+
+        One that is joint can only turn round, which leaves the quorums as they are.
+        """
+        if timeline < self.version.timeline or set(wanted) == self.addresses(self.wanted):
             return self
-        return self._wanting(wanted)._issued(timeline)
+        if not self.joint:
+            return self._wanting(wanted)._issued(timeline)
+        back = replace(self, voters=self.wanted, wanted=self.voters)
+        return back._issued(timeline) if set(wanted) == self.addresses(self.voters) else self
 
     def forced(self, wanted: Sequence[str], timeline: int) -> Self:
         """The operator's word, with no primary. It outranks any step that a cut-off one took by itself."""

@@ -15,7 +15,8 @@ from enbanc.replica.config import StoreConfig
 from enbanc.replica.election import rules as election
 from enbanc.replica.election.member import RIVALS, Member
 from enbanc.replica.election.members import CONFIGURED, Members, Origin, vacated
-from enbanc.replica.health.status import POLL_S, Peers, newest_members
+from enbanc.replica.health import fitness
+from enbanc.replica.health.status import IN_SERVICE, POLL_S, Peers, newest_members
 from enbanc.replica.postgres.disk import Disk
 
 _RETRY_S = 2.0
@@ -57,7 +58,6 @@ def relocate(records: Mapping[str, Path]) -> None:
 
 
 def _read(record: Path) -> _Kept | None:
-    """A record that cannot be read is no worse than an old disk, for which elections allow."""
     with contextlib.suppress(OSError, msgspec.DecodeError):
         return msgspec.json.decode(record.read_bytes(), type=_Kept)
     return None
@@ -77,7 +77,14 @@ class Membership:
         kept = _read(disk.members)
         self.origin = Origin(kept.members, kept.address) if kept and kept.members != peers.members else None
         """While this is set, `peers.members` is what the settings propose, and the node takes no seat."""
+        self.recorded = bool(kept and not self.origin)
+        self._unreadable = not kept and disk.members.exists()
+        """Only deleting the record is the operator's word that the settings are to be believed."""
         self._lists = {frozenset(config.nodes), *(kept.lists if kept and not self.origin else ())}
+
+    def objection(self) -> str:
+        """Why the node may take no seat yet, if it may not."""
+        return fitness.MOVING if self.origin else fitness.UNREADABLE * self._unreadable
 
     async def follow(self) -> NoReturn:
         while True:
@@ -86,7 +93,11 @@ class Membership:
 
     async def learn(self) -> bool:
         own = await self._moved() or self._peers.members
-        return await self.adopt(newest_members(self._peers.current().values(), own))
+        learnt = await self.adopt(newest_members(self._peers.current().values(), own))
+        agreed = (peer for peer in self._peers.current().values() if peer.members == self._peers.members)
+        if any(peer.recorded or peer.role in IN_SERVICE for peer in agreed):
+            self._unreadable = False
+        return learnt
 
     async def _moved(self) -> Members | None:
         """The members that the settings propose, once a quorum of the former ones has come to them."""
@@ -138,11 +149,15 @@ class Membership:
                 members, reading, mark = self._peers.members, member.reading, member.witnesses.mark
                 if not (reading and member.reign and mark):
                     continue
-                if members.joint and any(peer.guest for peer in self._peers.current().values()):
+                heard = self._peers.current() | {member.index: member.status()}
+                if members.joint and any(heard[n].guest for n in members.wanted.intersection(heard)):
                     continue  # The old voters keep their seats in etcd until the new have theirs.
                 if (mark.members, mark.position.timeline) == (members.version, reading.timeline):
-                    heard = self._peers.current() | {member.index: member.status()}
-                    places = {n: s.position for n, s in heard.items() if s.role in ("primary", "standby")}
+                    learners = members.wanted - members.electorate
+                    unfit = {n for n in learners if not fitness.could_vote(n, heard, members.wanted)}
+                    places = {
+                        n: s.position for n, s in heard.items() if s.role in IN_SERVICE and n not in unfit
+                    }
                     known = {n: heard[n].members for n in election.holders(mark.position, places)}
                     holders = {n: theirs.version for n, theirs in known.items() if theirs}
                     await self._issue(members.advanced(reading.timeline, holders))
@@ -162,7 +177,7 @@ class Membership:
             log.error("this node cannot record a change of members", reason=str(error))
             return False
         self._peers.follow(members)
-        self.origin = None
+        self.origin, self.recorded, self._unreadable = None, True, False
         voters, wanted = (",".join(sorted(members.addresses(n))) for n in (members.voters, members.wanted))
         step = "joint" if members.joint else "learning" if members.changing else "settled"
         log.info("members", step=step, voters=voters, wanted=wanted)

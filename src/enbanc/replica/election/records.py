@@ -27,24 +27,24 @@ def begins(file: Path, lsn: int) -> bool:
     return any((piece := _rest_of_page(file, place)) and any(piece.content) for place in (lsn, *later))
 
 
-def torn(file_with: Callable[[int], Path], start: int, end: int) -> bool:
-    """Whether all the log between these places is the beginning of one record, and so holds no commit.
+def torn_to(file_with: Callable[[int], Path], start: int) -> int:
+    """The end of the pages that hold only the beginning of one record from here, and so no commit.
 
-    PostgreSQL flushes and sends part of a record only by whole pages. `file_with` takes a file's number.
+    `file_with` takes a file's number.
     """
-    first = _rest_of_page(file_with(start // SEGMENT), start)
-    if end % PAGE or not first:
-        return False
+    if not (first := _rest_of_page(file_with(start // SEGMENT), start)):
+        return start
     length, previous = _RECORD.unpack_from(first.content.ljust(_RECORD.size))
     if len(first.content) >= _RECORD.size and not 0 < start - previous < _LONGEST:
-        return False
-    left = length - len(first.content)
-    for place in range(start - start % PAGE + PAGE, end, PAGE):
-        piece = _rest_of_page(file_with(place // SEGMENT), place)
+        return start
+    end, left = start, length - len(first.content)
+    while left > 0:
+        end += PAGE - end % PAGE
+        piece = _rest_of_page(file_with(end // SEGMENT), end)
         if not piece or piece.continues != left:
-            return False
+            break
         left -= len(piece.content)
-    return bool(left > 0)
+    return end
 
 
 def _rest_of_page(file: Path, lsn: int) -> _Piece | None:

@@ -11,7 +11,7 @@ from typing import NoReturn
 
 import structlog
 
-from enbanc.replica.config import StoreConfig
+from enbanc.replica.config import Port, StoreConfig
 from enbanc.replica.election.etcd import Etcd, EtcdError, OtherNodes
 from enbanc.replica.election.member import Estranged, Member
 from enbanc.replica.election.parking import Parking
@@ -19,6 +19,7 @@ from enbanc.replica.health import fitness
 from enbanc.replica.health.status import POLL_S, Peers, Status, newest_members
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.programs import Process, ProgramFailed
+from enbanc.wire import address
 
 _SEATS_S = 2.0
 _REPEAT_S = 30.0
@@ -44,6 +45,8 @@ class Seating:
         self._seats: set[str] = set()
         """The nodes that were last seen to have one."""
         self._said_at: dict[str, float] = {}
+        self.trouble = ""
+        """Why it has no seat, if only the operator can change that."""
 
     @property
     def strays(self) -> set[str]:
@@ -55,12 +58,13 @@ class Seating:
         running = set() if self._etcd.hosts else self._seats.intersection(self._running()) & heard.keys()
         return max(running, key=lambda n: (heard[n].disk == "sound", heard[n].proven, n), default=None)
 
-    async def index(self, moving: Callable[[], object]) -> int:
+    async def index(self, objection: Callable[[], str]) -> int:
         """Waits until this node is a member."""
-        while (index := self._peers.members.index(self._config.node)) is None or moving():
+        while (index := self._peers.members.index(self._config.node)) is None or objection():
             self.status = Status(name=self._config.name, role="waiting")
-            self._refuse(fitness.MOVING if moving() else _NO_MEMBER)
+            self._refuse(objection() or _NO_MEMBER)
             await asyncio.sleep(POLL_S)
+        self.trouble = ""
         return index
 
     async def join(self, index: int, disk: Disk) -> None:
@@ -81,7 +85,7 @@ class Seating:
             self.status = waiting
             try:
                 self._shun_old_nodes()
-                founders = await self._find_seat(index)
+                founders, self.trouble = await self._find_seat(index), ""
             except Estranged as error:
                 self._refuse(str(error))
             except OtherNodes:
@@ -95,8 +99,10 @@ class Seating:
         if not self._etcd.hosts:
             self.process = self._etcd.start(disk, self._seats, self.status.founders)
 
-    async def settle(self, index: int, disk: Disk) -> None:
+    async def settle(self, index: int, disk: Disk, bind: str) -> None:
         """Seats a guest once it has a vote."""
+        if self._etcd.hosts:
+            await self._await_vote(index, bind)
         due = time.monotonic() + _SETTLING_S
         while self._etcd.hosts:
             await asyncio.sleep(POLL_S / 2)
@@ -112,9 +118,20 @@ class Seating:
                     self.process = self._etcd.start(disk, seats, ())
                 await self._etcd.promote()
                 log.info("this node now has a seat in etcd")
+                self.trouble = ""
             except (EtcdError, OtherNodes):
                 if time.monotonic() > due:
                     self._refuse(_NO_SEAT)
+
+    async def _await_vote(self, index: int, bind: str) -> None:
+        """It listens on etcd's ports meanwhile, since it gets no vote until the others can reach those."""
+        first = address.split(self._config.node)[1]
+        with contextlib.ExitStack() as doors:
+            for port in Port.ETCD, Port.ETCD_PEERS:
+                door = await asyncio.start_server(lambda _, caller: caller.close(), bind, first + port)
+                doors.callback(door.close)
+            while index not in self._peers.members.electorate:  # noqa: ASYNC110
+                await asyncio.sleep(POLL_S / 2)
 
     def check(self, index: int) -> None:
         """Raises if this seat is of no more use."""
@@ -191,6 +208,7 @@ class Seating:
             raise Estranged(fitness.TOO_OLD)
 
     def _refuse(self, reason: str) -> None:
+        self.trouble = reason
         if reason not in self._said_at or time.monotonic() > self._said_at[reason] + _REPEAT_S:
             self._said_at[reason] = time.monotonic()
             log.error(f"not joining. {reason}", nodes=",".join(self._peers.members.nodes.values()))

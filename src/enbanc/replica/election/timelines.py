@@ -75,8 +75,14 @@ class Timelines:
         return any(n > timeline and self.history_file(n).stat().st_size for n in self._known())
 
     def accounts_for(self, replayed: int, lsn: int) -> bool:
-        """Whether a replay that ends there has met every commit before `lsn`."""
-        return replayed >= lsn or records.torn(functools.cache(self.newest_file), replayed, lsn)
+        """Whether a replay that ends there has met every commit before `lsn`.
+
+        PostgreSQL flushes and sends part of a record only by whole pages.
+        """
+        return replayed >= lsn or (not lsn % records.PAGE and self.torn_to(replayed) >= lsn)
+
+    def torn_to(self, replayed: int) -> int:
+        return records.torn_to(functools.cache(self.newest_file), replayed)
 
     def newest_file(self, number: int) -> Path:
         """Of the files with this number, PostgreSQL reads the latest timeline's."""

@@ -5,12 +5,12 @@ what the operator is told.
 """
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Literal, NamedTuple
 
 from enbanc.replica.config import SIZES, member_name
 from enbanc.replica.election.members import CONFIGURED, Members
-from enbanc.replica.health.status import Status, newest_members
+from enbanc.replica.health.status import IN_SERVICE, Status, newest_members
 
 _LOSSY, _CLEAN = 0.07, 0.02
 """Shares of segments resent. The gap keeps a network that is bad everywhere from causing elections."""
@@ -25,7 +25,15 @@ OTHER_NODES = (
 MOVING = (
     "A store node has a new list of `nodes`, and waits until most of the former members' disks have it too: "
     "start those with it, or put the former list back and use `enbanc store members`. "
-    "If this lasts while the others serve under the new list, empty that node's data_dir."
+    "If this lasts while the others serve under the new list, move that node's data_dir aside."
+)
+UNREADABLE = (
+    "A store node cannot read its members.json, and waits for another that knows the same members: check "
+    "its `nodes`, and start the others. Only if no other disk is left, delete that file and restart it."
+)
+SURPASSED = (
+    "The store went on without commits that its disk had, and that may have been confirmed. It keeps them "
+    "in postgres.damaged in its data_dir: move that folder elsewhere, and tell the users."
 )
 TOO_OLD = (
     "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
@@ -82,8 +90,31 @@ def unverified(node: int) -> str:
     return (
         f"Nothing has verified the record of transactions on {member_name(node)}, so it cannot take office: "
         "start any store node that is down, and let them compare. If this lasts, run `enbanc store trust` "
-        "on its machine to accept that record, or empty its data_dir to give up what only it holds."
+        "on its machine to accept that record, or move its data_dir aside to give up what only it holds."
     )
+
+
+def cuts(statuses: Statuses) -> list[str]:
+    """The links that are down between nodes that answer."""
+    pairs = {
+        (min(node, other), max(node, other))
+        for node, status in statuses.items()
+        for other, reached in (status.reaches or {}).items()
+        if other in statuses and not reached and status.role in IN_SERVICE
+    }
+    return [
+        f"The link between {member_name(one)} and {member_name(other)} is down, and an election may need it: "
+        "check that all four ports of each are open to the other."
+        for one, other in sorted(pairs)
+    ]
+
+
+def could_vote(node: int, statuses: Statuses, voters: Collection[int]) -> bool:
+    """Whether it is in service, has a sound disk, and is known to be linked to each voter that serves."""
+    serving = {n: statuses[n] for n in {node, *voters} if n in statuses and statuses[n].role in IN_SERVICE}
+    links = [pair for pair in itertools.permutations(serving, 2) if node in pair]
+    linked = all((known := serving[one].reaches) is None or known.get(other) for one, other in links)
+    return node in serving and serving[node].disk == "sound" and linked
 
 
 def problems(statuses: Statuses) -> list[str]:
@@ -109,6 +140,11 @@ def problems(statuses: Statuses) -> list[str]:
             causes.append(f"The database of {member_name(node)} has lost a page, and is being mended.")
         elif statuses[node].role not in ("primary", "standby"):
             effects.append(f"Not in service yet: {member_name(node)} is {statuses[node].role}.")
+    causes += cuts(statuses)
+    troubles = ((node, status.trouble) for node, status in sorted(statuses.items()))
+    causes += [
+        f"{member_name(node)} needs help. {said}" for node, said in troubles if said and said not in causes
+    ]
     serving = {node: s.role for node, s in statuses.items() if s.role in ("primary", "standby")}
     if not ("primary" in serving.values() and members.quorum(serving)):
         needed = "a standby" if len(members.electorate) == SIZES[0] else "two standbys"

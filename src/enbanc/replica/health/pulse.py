@@ -27,10 +27,20 @@ _LEAST_FREE = 32 << 20
 class Pulse:
     """A margin between `prompt` and a bad `state` keeps disks that falter together from accusing anyone."""
 
-    def __init__(self, path: Path, patience_s: float, logged: Callable[[], int] = int) -> None:
-        """`logged` is how far a standby has flushed the log that it is receiving, or else 0."""
+    def __init__(
+        self,
+        path: Path,
+        patience_s: float,
+        logged: Callable[[], int] = int,
+        note: Callable[[], bytes] = lambda: b"\n",
+    ) -> None:
+        """`logged` is how far a standby has flushed the log that it is receiving, or else 0.
+
+        `note` gives what to write, always of the same length and within one sector.
+        """
         self._path = path
         self._logged = logged
+        self._note = note
         self._patience_s = patience_s
         self._flushed_at = time.monotonic()
         self._lapsed_at = -math.inf
@@ -76,11 +86,11 @@ class Pulse:
                 moved_at = self._flushed_at = time.monotonic()
 
     def _flush(self) -> bool:
-        """Rewrites one byte in place, which costs the file system's journal nothing. False if full."""
+        """Rewrites the note in place, which costs the file system's journal nothing. False if full."""
         self.full = shutil.disk_usage(self._path.parent).free < _LEAST_FREE
         began, file = time.monotonic(), os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
-            os.write(file, b"\n")
+            os.write(file, self._note())
             os.fdatasync(file)
         finally:
             os.close(file)

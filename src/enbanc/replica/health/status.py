@@ -30,6 +30,7 @@ POLL_S = 0.1
 _IDENTITY_S = 0.5
 
 Role = Literal["starting", "waiting", "copying", "catching up", "standby", "voting", "promoting", "primary"]
+IN_SERVICE = "primary", "standby"
 Action = Callable[[Identity, bytes], Awaitable[bool]]
 """Takes a caller and its request, and says whether that was carried out."""
 
@@ -50,6 +51,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """As its disk has them."""
     origin: Origin | None = None
     """Set while its disk belongs to other members. Those above are then only its settings."""
+    recorded: bool = False
+    """Whether those members are on its disk, and not only in its settings."""
+    trouble: str = ""
+    """What only its operator can mend, if anything. It names no address."""
     stray_seats: int = 0
     """How many seats in its etcd cluster belong to none of those."""
     guest: bool = False
@@ -75,6 +80,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """How long its disk has lately taken to flush one byte."""
     hears: tuple[int, ...] = ()
     """The other nodes whose status reaches it."""
+    reaches: dict[int, bool] | None = None
+    """For each other node of which it knows, whether it can connect to all four ports."""
     resent: dict[int, float] = {}
     """For each other node, the share of segments that it has lately had to send again."""
     callers: tuple[str, ...] | None = None
@@ -116,14 +123,20 @@ def newest_members(statuses: Iterable[Status | None], known: Members) -> Members
 async def discover(store: str) -> tuple[Members, dict[int, Status]]:
     """The present members of the store with this address, and the status of each that answers."""
     configured, identity = parse_address(store)
-    members = Members.of(moves.recall(configured, identity))
+    members, heard = await _follow(moves.recall(configured, identity), identity)
+    if not heard and set(configured) - set(members.nodes.values()):
+        members, heard = await _follow(configured, identity)
+    if heard and members.version != CONFIGURED:
+        await asyncio.to_thread(moves.remember, configured, identity, list(members.nodes.values()))
+    return members, heard
+
+
+async def _follow(nodes: Sequence[str], identity: Path) -> tuple[Members, dict[int, Status]]:
+    members = Members.of(nodes)
     while True:
         statuses = await survey(list(members.nodes.values()), identity)
         if members == (members := newest_members(statuses, members)):
-            break
-    if members.version != CONFIGURED:
-        await asyncio.to_thread(moves.remember, configured, identity, list(members.nodes.values()))
-    return members, {index: each for index, each in zip(members.nodes, statuses, strict=True) if each}
+            return members, {index: each for index, each in zip(members.nodes, statuses, strict=True) if each}
 
 
 class Peers:

@@ -24,6 +24,11 @@ _REST = 50.0
 """At leisure, an inspection rests this many times as long as it works."""
 _SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
 
+ONLY_COPY = (
+    "A table has lost rows that no archive has, and mending it would erase them on the other damaged nodes "
+    "too: stop each of those, move its data_dir aside and keep it, and start it again."
+)
+
 log = structlog.get_logger()
 
 
@@ -44,11 +49,12 @@ class Inspector:
         self._disk = disk
         self._member = member
 
-    async def run(self, condemn: Callable[[str], None]) -> None:
+    async def run(self, condemn: Callable[[str], None], archived: Callable[[], bool] = bool) -> None:
+        """`archived` says whether this node's archive has a backup, and the log since."""
         member = self._member
         try:
             if self._config.check_pages:
-                await self._inspect(condemn)
+                await self._inspect(condemn, archived)
         except pages.NoInspector:
             member.verification.possible = False
             log.error("this node cannot check its database, or lead: install PostgreSQL's contrib modules")
@@ -56,7 +62,7 @@ class Inspector:
             member.inspected, member.inspected_in = True, member.reign
             await asyncio.sleep(POLL_S)
 
-    async def _inspect(self, condemn: Callable[[str], None]) -> None:
+    async def _inspect(self, condemn: Callable[[str], None], archived: Callable[[], bool]) -> None:
         """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
         member, due, excuse, reading = self._member, 0.0, "", None
         while True:
@@ -92,13 +98,23 @@ class Inspector:
                 log.info("the check will be repeated once the log has been replayed", found=found)
             elif needed and isinstance(found, pages.LostPage):
                 member.inspected = True
-                if reign:
+                if reign and await self._may_rewrite(reign, archived):
                     await self._rewrite(found)
             elif found:
                 condemn(found)
             else:
                 member.reprieved = False
             self.cut_short, due = 0, time.monotonic() + _EVERY_S
+
+    async def _may_rewrite(self, reign: str, archived: Callable[[], bool]) -> bool:
+        """A rewrite reaches every standby, and one that is damaged elsewhere may have the only good page."""
+        member, plead_at = self._member, time.monotonic() + _RETRY_S
+        while member.reign == reign and member.hears_damaged_copy and not archived():
+            if time.monotonic() > plead_at:
+                member.plead(ONLY_COPY)
+                plead_at += _RETRY_S
+            await asyncio.sleep(POLL_S)
+        return member.reign == reign
 
     async def _rewrite(self, lost: pages.LostPage) -> None:
         log.warning("rewriting a table without its lost pages", cause=lost)

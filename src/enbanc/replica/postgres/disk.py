@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from enbanc.files import sync_folder, write_private
 from enbanc.replica.election.rules import EMPTY, Position
-from enbanc.replica.election.timelines import SEGMENT, Timelines, format_lsn, parse_lsn
+from enbanc.replica.election.timelines import SEGMENT, Timelines, format_lsn, parse_lsn, parse_name
 from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres import savepoints
 from enbanc.replica.postgres.installed import postgres_for
@@ -41,6 +41,7 @@ _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
 _HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
 """The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
 _FOLLOWED = re.compile(r"followed-(\d+)-(\d+)")
+_NOTE = re.compile(rb"(\S+) (\d+) (\d+) (\d+) +\n")
 _REDO = "SELECT redo_lsn FROM pg_control_checkpoint()"
 _Vet = Callable[[str, Path, int], Awaitable[None]]
 """Takes a source, the folder with its files, and a place in its log before which they hold every commit."""
@@ -82,6 +83,7 @@ class Disk:
         self.wish = scratch / "wish"
         self.set_aside = folder / "postgres.damaged"
         """The last database that was found damaged. Nothing reads it again."""
+        self.surpasses = self.set_aside / "has-commits-that-the-store-lacks"
         self.members = folder / MEMBERS
         self.parked = folder / "parked.zip"
         self._incoming = folder / "postgres.new"
@@ -100,8 +102,23 @@ class Disk:
         """How far it had last replayed as a standby. What it had received may end in part of a record."""
         self.flushed = 0
         """How far its log was last seen to be on the disk. A replay that ends earlier has met damage."""
+        self._recall_note()
         self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
+
+    def note(self) -> bytes:
+        """What the pulse writes, so that after a restart a log that was cut short is not taken for old."""
+        return (
+            f"{self.edition} {self.flushed} {self.followed.timeline} {self.followed.lsn}".encode().ljust(127)
+            + b"\n"
+        )
+
+    def _recall_note(self) -> None:
+        with contextlib.suppress(OSError):
+            note = self.pulse.is_file() and _NOTE.fullmatch(self.pulse.read_bytes())
+            if note and note[1] == self.edition.encode() and not self.surplus:
+                self.flushed = int(note[2])
+                self.followed = max(self.followed, Position(int(note[3]), int(note[4])))
 
     def witness(self, name: str) -> str:
         """The node's name together with this folder's, which is when it was first used."""
@@ -148,6 +165,8 @@ class Disk:
             with contextlib.suppress(OSError):  # a full disk must not keep it from voting
                 self._held.touch()
         self.identity.mkdir(parents=True)
+        with contextlib.suppress(OSError):
+            self.pulse.write_bytes(self.note())
         self.settings.mkdir(parents=True, exist_ok=True)
         self.programs.hand_over(self.scratch)
         for name in "ca.pem", "cert.pem", "key.pem":
@@ -272,11 +291,30 @@ class Disk:
         """Whether a whole and sound record of log begins here."""
         first = self.timelines.newest_file(lsn // SEGMENT)
         last = max(first.parent.glob(first.name[:8] + "?" * 16), default=first)
-        try:
-            await self._postgres("pg_waldump", "-n1", "-s", format_lsn(lsn), first, last)
-        except ProgramFailed:
+        return not await self._complaint("-n1", "-s", format_lsn(lsn), first, last)
+
+    async def has_bad_record(self, checked: int, end: Position) -> bool:
+        """Since the record at `checked`. An election waits for this, so it reads only the last two files."""
+        if checked >= end.lsn:
             return False
-        return True
+        files = self.timelines.leading_to(end.lsn - 1, end.timeline)[:2]
+        starts = {
+            file: parse_name(file.name)[1] * SEGMENT for file in files if file.name[:8] == files[0].name[:8]
+        }
+        if not (unchecked := [file for file, start in starts.items() if start + SEGMENT > checked]):
+            return False
+        start = max(checked, starts[unchecked[-1]])
+        said = await self._complaint(
+            "-s", format_lsn(start), "-e", format_lsn(end.lsn), unchecked[-1], files[0]
+        )
+        return "error in WAL record" in said or (start == checked and "could not find a valid record" in said)
+
+    async def _complaint(self, *part_of_log: str | Path) -> str:
+        try:
+            await self._postgres("pg_waldump", "--quiet", *part_of_log)
+        except ProgramFailed as error:
+            return str(error)
+        return ""
 
     async def shut_down(self, *, sparing: Process | None = None, patience_s: int = STOP_S) -> None:
         """Ends every program. PostgreSQL gets `patience_s` in which to stop cleanly."""
@@ -393,6 +431,9 @@ class Disk:
             await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
             raise
         if keep and self.data.exists():
+            if self.surpasses.exists():  # It is the only copy of those, so it goes inside the next.
+                self.set_aside.rename(self.data / self.set_aside.name)
+                (self.data / self.surpasses.name).touch()
             await asyncio.to_thread(shutil.rmtree, self.set_aside, ignore_errors=True)
         self._incoming.rename(self._complete)
         self._mark(self._held, present=True)

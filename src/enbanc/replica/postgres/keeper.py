@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NoReturn
 
 import structlog
 
-from enbanc.replica.config import StoreConfig
+from enbanc.replica.config import SIZES, StoreConfig
 from enbanc.replica.election.member import RIVALS, Member
 from enbanc.replica.health.status import POLL_S
 from enbanc.replica.integrity import damage, pages
@@ -91,8 +91,19 @@ class Keeper:
                 await self._stop()
                 await asyncio.sleep(1)
 
-    async def inspect(self) -> None:
-        await self._inspector.run(self._condemn)
+    async def inspect(self, archived: Callable[[], bool]) -> None:
+        await self._inspector.run(self._condemn, archived)
+
+    async def guard_settings(self) -> NoReturn:
+        """The one file of settings on the disk names only the witnesses, which a primary admits again."""
+        with contextlib.closing(Probe(self._config.node, self._disk, STOP_S)) as probe:
+            while True:
+                await asyncio.sleep(1)
+                if self._member.reading and await probe.settings_are_garbled():
+                    log.warning("removing postgresql.auto.conf, which PostgreSQL cannot read")
+                    with contextlib.suppress(OSError):
+                        await asyncio.to_thread((self._disk.data / "postgresql.auto.conf").unlink)
+                    await probe.reload()
 
     async def _mend(self, ending: _Ending) -> bool:
         """True if the database was rewound. It is changed in place only while a quorum holds all of it.
@@ -127,7 +138,17 @@ class Keeper:
             return None
         if ours and ours.system != theirs.system:
             return "rival"
-        return "ahead" if ours and ours.timeline > theirs.timeline else "behind"
+        return (
+            "ahead"
+            if ours and (ours.timeline > theirs.timeline or self._surpasses(theirs.timeline))
+            else "behind"
+        )
+
+    def _surpasses(self, timeline: int) -> bool:
+        """Whether that history lacks log which this standby had. Among three, a majority then had it."""
+        timelines, followed = self._disk.timelines, self._disk.followed
+        known = len(self._member.members.electorate) == SIZES[0] and timelines.history_file(timeline).exists()
+        return known and followed.lsn > timelines.history(timeline).forks.get(followed.timeline, followed.lsn)
 
     async def _examine(self, *, to_the_end: bool) -> None:
         self._examined_in = self._member.term.id if self._member.term else ""
@@ -185,6 +206,8 @@ class Keeper:
             copy = self._copy_sound_pages(primary, keep=member.damaged or sharing == "ahead")
             if await member.during(term, copy):
                 member.damaged, self._copied = False, True
+                if sharing == "ahead" and disk.set_aside.exists():
+                    disk.surpasses.touch()
         except ProgramFailed as error:
             if not (any(words in str(error) for words in _NO_ROOM) and await self._dispensable()):
                 raise
@@ -275,6 +298,7 @@ class Keeper:
 
     async def _watch(self, process: Process) -> _Ending:
         moved_at, lsn, began_in = 0.0, 0, self._member.term
+        owed_at, replayed, restarted_in = moved_at, 0, None
         excused_at, clock = moved_at, IdleClock(self._disk.data)
         while self._disk.exists and not self._member.damaged:
             if self._member.broken_log:
@@ -310,6 +334,11 @@ class Keeper:
             # An examination ends this node's proof, and the election would then need the absent one.
             elif now - excused_at > _MUTE_S and self._member.hears_all:
                 return "mute"
+            if not (reading and reading.lsn == replayed and self._member.owes_vote) or term == restarted_in:
+                owed_at, replayed = now, reading.lsn if reading else 0
+            elif now - owed_at > _MUTE_S:
+                log.warning("the database is open, but has not joined the election")
+                self._member.astray, restarted_in = True, term
             following = reading and (reading.lsn != lsn or self._member.streams_from_primary())
             if following or self._member.working_primary() is None:
                 moved_at, lsn = now, reading.lsn if reading else lsn

@@ -21,10 +21,10 @@ _SETTINGS = "patroni.yaml"
 # Where Patroni would stop, recover or rewind PostgreSQL, it leaves that to the keeper. Only if the keeper is
 # frozen does it still stop a primary.
 _LAUNCH = """
-import logging, os, sys, time
+import contextlib, logging, os, sys, time
 from unittest.mock import ANY, patch
 import patroni.__main__, patroni.api, patroni.config, patroni.ha, patroni.validator
-from patroni.dcs.etcd3 import Etcd3
+from patroni.dcs.etcd3 import Etcd3, Etcd3Client
 from patroni.postgresql import Postgresql
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.rewind import Rewind
@@ -74,6 +74,13 @@ patch.multiple(
     _handle_crash_recovery=lambda self: None,
     _sync_replication_slots=lambda *a: [],
 ).start()
+def await_version(*a, ask=Etcd3Client._ensure_version_prefix, **k):
+    for _ in range(100):
+        with contextlib.suppress(ValueError):  # A cluster that is just founded gives "not_decided".
+            return ask(*a, **k)
+        time.sleep(0.1)
+    return ask(*a, **k)
+Etcd3Client._ensure_version_prefix = await_version
 while not os.path.exists(sys.argv[1]):
     time.sleep(0.01)
 patroni.__main__.main()

@@ -22,6 +22,9 @@ _DROP_LOST_SLOTS = """SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_
     WHERE NOT active AND wal_status = 'lost'"""
 _MAKE_SLOT = """SELECT pg_create_physical_replication_slot($1) IS NULL
     WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)"""
+_GARBLED = """SELECT EXISTS (SELECT FROM pg_file_settings
+    WHERE error <> 'setting could not be applied'
+    AND concat(sourcefile, error) LIKE '%postgresql.auto.conf%')"""
 _CALLERS = """
     SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
         backend_start < now() - '1 s'::interval AS stays
@@ -159,6 +162,12 @@ class Probe:
         """Sets which standbys may confirm commits. A later reading shows whether it worked."""
         setting = f"ALTER SYSTEM SET synchronous_standby_names = '{witnesses}'"
         await self._tell(setting, "SELECT pg_reload_conf(), pg_sleep(0.02)", _UNCONFIRMED, _NUDGE)
+
+    async def settings_are_garbled(self) -> bool:
+        """PostgreSQL then applies no change of any setting."""
+        with contextlib.suppress(*LOST):
+            return bool(await self.read() and (await glance(self._connection, _GARBLED, self._timeout_s))[0])
+        return False
 
     async def pad_log(self, size: int) -> None:
         await self._tell(_UNCONFIRMED, f"SELECT pg_logical_emit_message(true, 'enbanc', repeat('x', {size}))")

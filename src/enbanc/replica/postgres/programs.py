@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import os
 import pwd
+import re
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
@@ -19,6 +20,8 @@ Process = subprocess.Popen[bytes]
 
 _POLL_S = 0.02
 _PR_SET_CHILD_SUBREAPER = 36
+_WITHHELD = re.compile(r"(PG|ETCD_|PATRONI_).*|(?i:.*_proxy)")
+"""Variables that would change the programs' settings, or send their calls to each other through a proxy."""
 _END_POSTMASTER = """
     read -r pid < "$1/postmaster.pid" && [ "/proc/${pid#-}/cwd" -ef "$1" ] &&
         kill -s QUIT "${pid#-}" && kill -s CONT "${pid#-}"
@@ -70,7 +73,7 @@ class Programs:
             self.hand_over(folder)
 
     def start(self, *command: str | Path, env: Mapping[str, str] = {}, output: int | None = None) -> Process:
-        inherited = {k: v for k, v in os.environ.items() if not k.startswith(("PG", "ETCD_", "PATRONI_"))}
+        inherited = {name: value for name, value in os.environ.items() if not _WITHHELD.fullmatch(name)}
         process = subprocess.Popen(
             [*self._prefix, *command],
             cwd=self._folder,

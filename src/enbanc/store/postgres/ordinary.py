@@ -52,6 +52,7 @@ class OrdinaryServers(Nodes):
     """Each host is dialled apart."""
 
     silence = "the database did not answer"
+    redial_s = 1.0
 
     def __init__(self, address: str) -> None:
         self._settings = settings = libpq.read(address)

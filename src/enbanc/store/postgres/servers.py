@@ -7,6 +7,7 @@ import math
 import socket
 import ssl
 import tempfile
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -37,6 +38,8 @@ NODES_SETTING = "enbanc.nodes"
 
 _POLL_S = 0.1
 _CONNECT_S = 3.0
+_FORGOTTEN_S = 3.0
+"""How long the remembered nodes may all be silent before those of the address are tried."""
 _SETTINGS = {
     "application_name": "enbanc",
     "synchronous_commit": "on",
@@ -254,6 +257,8 @@ class Nodes(abc.ABC):
     """For how long after its last use a connection is sure to be kept by its server."""
     follow_s = math.inf
     """How often to ask the primary which servers there are."""
+    redial_s = math.inf
+    """For how long a search keeps a connection. A name may since have come to stand for another server."""
 
     def __init__(self, nodes: Sequence[str]) -> None:
         self._troubles = dict.fromkeys(nodes, "no answer yet")
@@ -305,7 +310,8 @@ class Nodes(abc.ABC):
             connection, pause_s = None, 2 * _POLL_S
             try:
                 connection = await dial(node)
-                while True:
+                until = time.monotonic() + self.redial_s
+                while time.monotonic() < until:
                     timeline = await self.timeline(connection)
                     self._troubles[node] = "the primary" if timeline else "a standby"
                     await self.follow(connection, primary=timeline > newer_than)
@@ -331,14 +337,22 @@ class Servers(Nodes):
     follow_s = 1.0
 
     def __init__(self, nodes: Sequence[str], identity: Path) -> None:
-        super().__init__(moves.recall(nodes, identity))
+        super().__init__([*(remembered := moves.recall(nodes, identity)), *nodes])
+        self._former = set(nodes).difference(remembered)
+        """Those that were no members when last heard of. Another store may be there, so they come last."""
+        self._heard_at = time.monotonic()
         tls(identity)
         self._configured = nodes
         self._announced = ""
         self._identity = identity
 
     async def dial(self, node: str) -> Connection:
-        return await dial(node, self._identity)
+        if node in self._former and time.monotonic() < self._heard_at + _FORGOTTEN_S:
+            raise ConnectionError("no member when last heard of")
+        connection = await dial(node, self._identity)
+        if node not in self._former:
+            self._heard_at = time.monotonic()
+        return connection
 
     async def follow(self, connection: Connection, *, primary: bool) -> None:
         """A standby may be out of date, so its word only adds places to look."""
@@ -346,6 +360,7 @@ class Servers(Nodes):
         if not listed or listed == self._announced:
             return
         troubles = {node: self._troubles.get(node, "no answer yet") for node in listed.split(",")}
+        self._former -= troubles.keys()
         self._troubles = troubles if primary else self._troubles | troubles
         if primary:
             self._announced = listed

@@ -1,0 +1,40 @@
+"""Ends a store node within a bound, whatever it is stuck in."""
+
+import asyncio
+import contextlib
+import os
+import threading
+from collections.abc import Collection, Iterator
+
+import structlog
+
+_AGAIN_S = 2.0
+_LAST_S = 45.0
+
+
+async def end(tasks: Collection[asyncio.Task[None]]) -> None:
+    """A library can swallow a cancellation, so the tasks that these wait for get another until they end."""
+    for task in tasks:
+        task.cancel()
+    while (await asyncio.wait(tasks, timeout=_AGAIN_S))[1]:
+        for task in asyncio.all_tasks() - {*tasks, asyncio.current_task()}:
+            if task.cancelling():
+                task.cancel()
+
+
+@contextlib.contextmanager
+def bounded() -> Iterator[None]:
+    """A disk that hangs can block the event loop. The node's programs end with it, as after a crash."""
+    timer = threading.Timer(_LAST_S, _abandon)
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+
+
+def _abandon() -> None:
+    try:
+        structlog.get_logger().error(f"exiting, since this node has not stopped cleanly in {_LAST_S:g} s")
+    finally:
+        os._exit(1)

@@ -1,0 +1,38 @@
+"""A log that ends in part of a record is told from one that is damaged."""
+
+import struct
+from pathlib import Path
+
+import pytest
+
+from enbanc.replica.election.records import PAGE, SEGMENT
+from enbanc.replica.election.timelines import Timelines, file_name
+
+START, END = SEGMENT + 4096, SEGMENT + 3 * PAGE
+
+
+def log_with(folder: Path, length: int, zeroed: int | None = None) -> Timelines:
+    """Three pages, with a record of this length from `START`."""
+    content, left = bytearray(3 * PAGE), length - (PAGE - START % PAGE)
+    for page in range(3):
+        struct.pack_into("=8xQI", content, page * PAGE, SEGMENT + page * PAGE, max(left, 0) * bool(page))
+        left -= (PAGE - 24) * bool(page)
+    struct.pack_into("=I4xQ", content, START % SEGMENT, length, START - 64)
+    if zeroed is not None:
+        content[zeroed : zeroed + 4096] = bytes(4096)
+    (folder / "pg_wal").mkdir()
+    (folder / "pg_wal" / file_name(1, START)).write_bytes(content)
+    return Timelines(folder, folder)
+
+
+def test_part_of_a_record_reaches_to_the_last_page_that_has_it(tmp_path: Path) -> None:
+    timelines = log_with(tmp_path, 100_000)
+    assert timelines.torn_to(START) == END
+    assert [timelines.accounts_for(START, end) for end in (END, END - 8, END + PAGE)] == [True, False, False]
+
+
+@pytest.mark.parametrize(("length", "zeroed"), [(5000, None), (100_000, 4096), (100_000, PAGE)])
+def test_a_whole_record_or_a_bad_block_is_no_torn_record(
+    tmp_path: Path, length: int, zeroed: int | None
+) -> None:
+    assert not log_with(tmp_path, length, zeroed).accounts_for(START, END)
