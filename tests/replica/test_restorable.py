@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from enbanc.lab.chaos.machine import Shim
+from enbanc.replica.election.timelines import file_name
 from enbanc.replica.health.status import survey
 from enbanc.store import StoreError, open_store
 from tests.replica.test_archive import command, fill_log
@@ -285,3 +286,23 @@ async def test_old_disks_confirm_nothing_before_the_archive_has_been_read(tmp_pa
         with pytest.raises(StoreError):
             async with await open_store(trio.address) as store:
                 await store.registry.put("note", b"never shipped")
+
+
+async def test_a_bad_block_in_the_primarys_log_reaches_no_archive(tmp_path: Path, far: Path) -> None:
+    with Trio(tmp_path, offsite=str(far)) as trio:
+        await note(trio, "early")
+        await settled(trio, far)
+        await fill_log(trio, 1)
+        for _ in range(2):
+            await long_part(trio)
+        node = trio.folder(primary := (await trio.healthy())[0])
+        name = file_name(*(await survey(trio.nodes, trio.identity))[primary].position)
+        overwritten(10 * PAGE, bytes(4096))(node / "postgres" / "pg_wal" / name)
+        await fill_log(trio, 1)
+        await note(trio, "last")
+        await until(lambda: any(node.glob(f"archive/**/{name}-*.zst")), 0.5)
+        await shipped(trio.address)
+        trio.kill()
+        assert await restored_note(trio, far) == "last"
+        assert (await command("restore", str(node), "--store", str(tmp_path / "near.db")))[0] == 0
+        assert await noted(tmp_path / "near.db") == "last"

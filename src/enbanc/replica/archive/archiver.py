@@ -19,6 +19,7 @@ from enbanc.replica.archive.ageing import Ageing
 from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, Backup, Catalog
 from enbanc.replica.archive.failures import Failures, Hindrance, NoRoom
 from enbanc.replica.archive.repository import Repository
+from enbanc.replica.archive.soundness import is_sound
 from enbanc.replica.archive.state import ArchiveState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
@@ -261,7 +262,7 @@ class Archiver:
         wanted = [file for file in reversed(files) if parse_name(file.name)[1] >= first]
         # The histories of skipped timelines are empty, and a restore that names its timeline reads only that.
         for file in self._disk.timelines.history_file(history.timeline), *wanted:
-            if file.name not in held.log:
+            if file.name not in held.log and (file.suffix or await is_sound(self._disk.programs, file)):
                 self.repository.require_room(self._held, SEGMENT)
                 await self.repository.push(file)
                 self._held = await self.repository.catalog()

@@ -21,6 +21,7 @@ from enbanc.replica.archive.failures import Failures, Hindrance
 from enbanc.replica.archive.location import locate
 from enbanc.replica.archive.offsite import Holdings, Offsite
 from enbanc.replica.archive.plan import Part, Plan
+from enbanc.replica.archive.soundness import is_sound
 from enbanc.replica.archive.state import FOREIGN, OffsiteState
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
@@ -191,19 +192,20 @@ class Shipper:
             else:
                 self._lacking = self._whole + SEGMENT
                 raise Hindrance("it has missed part of the log, and waits for a new backup")
-        if end > self._whole:
-            await self._push_tail(history.file(end), end - self._whole)
+        if end > self._whole and not await self._push_tail(history.file(end), end - self._whole):
+            await fetch(admin, "SELECT pg_switch_wal()")  # The standbys archive only whole files.
+            raise Hindrance("the primary's log has a bad block")
         self._until, self._current_at = moment, now
         if len(self._shorter) > _SPARED:
             with contextlib.suppress(ProgramFailed):  # It then expires with its file.
                 await self._offsite.discard(self._offsite.path(self._shorter.popleft()))
 
     async def _push_whole(self, name: str) -> bool:
-        """After a long outage, only the node's own archive has the file."""
+        """After a long outage or a bad block, only the node's own archive has the file."""
         await self._offsite.require_room(SEGMENT)
         kept, fetched = self._disk.data / "pg_wal" / name, self._disk.scratch / name
         try:
-            if kept.exists():
+            if kept.exists() and await is_sound(self._disk.programs, kept):
                 await self._offsite.push(kept)
             elif await self._archiver.recall(fetched):
                 await self._offsite.push(fetched)
@@ -214,22 +216,28 @@ class Shipper:
         self._shipped.add(name)
         return True
 
-    async def _push_tail(self, file: str, stop: int) -> None:
+    async def _push_tail(self, file: str, stop: int) -> bool:
         last = self._part
         grows = last.file == file and last.stop - last.start < _PART
         part = Part(file, last.start if grows else last.stop if last.file == file else 0, stop)
-        await self._push_part(part)
-        self._part = part
-        self._shorter += [last] * grows
+        if pushed := await self._push_part(part):
+            self._part = part
+            self._shorter += [last] * grows
+        return pushed
 
-    async def _push_part(self, part: Part) -> None:
+    async def _push_part(self, part: Part) -> bool:
+        folder = self._disk.data / "pg_wal"
+        if not await is_sound(self._disk.programs, folder / part.file, part.start, part.stop):
+            self._part = Part("")  # So the next round meets the same block.
+            return False
         await self._offsite.require_room(SEGMENT)
-        file = await asyncio.to_thread(part.cut, self._disk.data / "pg_wal", self._disk.scratch)
+        file = await asyncio.to_thread(part.cut, folder, self._disk.scratch)
         try:
             file.chmod(0o644)  # for pgBackRest's user, in a folder that is private
             await self._offsite.push(file)
         finally:
             file.unlink()
+        return True
 
     async def _keep_auditing(self) -> NoReturn:
         while True:
