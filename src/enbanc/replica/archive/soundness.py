@@ -4,7 +4,7 @@ from pathlib import Path
 
 import structlog
 
-from enbanc.replica.election.records import PAGE
+from enbanc.replica.election.records import HEADER, PAGE
 from enbanc.replica.election.timelines import SEGMENT, format_lsn, parse_name
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 
@@ -18,14 +18,16 @@ async def is_sound(programs: Programs, file: Path, start: int = 0, stop: int = S
     try:
         await programs.run(programs.postgres / "pg_waldump", "--quiet", *span, file)
     except ProgramFailed as error:
-        if _NO_RECORD in error.output and _has_its_pages(file, base, start, stop):  # It may have none whole.
+        if _NO_RECORD in error.output and _has_no_whole_record(file, base, start, stop):
             return True
         structlog.get_logger().error("a file of log is damaged, and is not archived", reason=str(error))
         return False
     return True
 
 
-def _has_its_pages(file: Path, base: int, start: int, stop: int) -> bool:
-    """Each page has its own place in the log as its second word."""
-    words = memoryview(file.read_bytes().ljust(SEGMENT, b"\0")).cast("Q")
-    return all(words[at // 8 + 1] == base + at for at in range(start - start % PAGE, stop, PAGE))
+def _has_no_whole_record(file: Path, base: int, start: int, stop: int) -> bool:
+    """Then its pages are all there, and a record runs through the last or began before the first."""
+    content, places = file.read_bytes().ljust(SEGMENT, b"\0"), range(start - start % PAGE, stop, PAGE)
+    named, left = zip(*(HEADER.unpack_from(content, at) for at in places), strict=True)
+    runs_through = left[-1] and places[-1] + 2 * HEADER.size + left[-1] >= stop
+    return list(named) == [base + at for at in places] and bool(runs_through or left[0] > SEGMENT // 2)

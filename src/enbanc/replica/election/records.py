@@ -8,7 +8,7 @@ from typing import NamedTuple
 SEGMENT = 1 << 24
 """Bytes in a file of log."""
 PAGE = 8192
-_HEADER = struct.Struct("=8xQI4x")
+HEADER = struct.Struct("=8xQI4x")
 """A page's own place in the log, and how much was left of the record that runs into it."""
 _FIRST_HEADER_SIZE = 40
 _RECORD = struct.Struct("=I4xQ")
@@ -56,6 +56,6 @@ def _rest_of_page(file: Path, lsn: int) -> _Piece | None:
             page = log.read(PAGE).ljust(PAGE, b"\0")
     except FileNotFoundError:
         return None
-    named, continues = _HEADER.unpack_from(page)
-    header = _HEADER.size if address % SEGMENT else _FIRST_HEADER_SIZE
+    named, continues = HEADER.unpack_from(page)
+    header = HEADER.size if address % SEGMENT else _FIRST_HEADER_SIZE
     return _Piece(continues, page[max(header, lsn % PAGE) :]) if named == address else None
