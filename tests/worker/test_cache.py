@@ -249,6 +249,19 @@ def test_published_texts_are_warm_for_everybody_and_never_evicted():
     firms.check()
 
 
+def test_a_dispute_has_the_published_texts_read_again():
+    firms = Firms()
+    sound = firms.models[0].save
+    firms.models[0].save = lambda *arguments: sound(*arguments) + 1
+    firms.publish("lease", text(1, 150))
+    firms.settle()
+    firms.models[0].save = sound
+    firms.caches.forget_sessions()
+    firms.settle()
+    assert firms.write("a", text(1, 160)) == 150
+    firms.check()
+
+
 def test_a_busy_server_still_reads_the_published_texts():
     firms = Firms()
     firms.start("busy", text(1, 20), length=120)

@@ -41,7 +41,7 @@ async def run(stop):
 node._LAST_S = 0.1
 worker.Credentials = Mock(**{{"return_value.identity.name": "a"}})
 worker.Worker = Mock(**{{"return_value.run": run}})
-worker._serve(Mock(firm="a"), Mock(), Mock())
+worker._serve(Mock(firm="a", identity=""), Mock(), Mock())
 """
 IDLE = """
     def elsewhere():

@@ -174,7 +174,7 @@ class Caches:
         self._library.expire(now)
 
     def forget_sessions(self) -> None:
-        """Drop all that was read or taken for sessions, open or ended. Published texts stay."""
+        """Drop all that was read or taken for sessions, open or ended, and read published texts again."""
         for (model, handle), places in self._open.items():
             self._chores.append(partial(model.forget, handle))
             for place in places:
@@ -182,6 +182,7 @@ class Caches:
         self._chores += [partial(model.forget, handle) for model, handle in self._orphans]
         self._orphans.clear()
         self._shelf.keep_only(())
+        self._library.begin_again()
 
     def texts_like(self, model: Model, tags: Iterable[int]) -> Iterator[I32]:
         """Of the open sessions and the latest ended ones that have one of these tags."""

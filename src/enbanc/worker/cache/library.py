@@ -73,6 +73,14 @@ class Library:
             del self._left_at[feed]
             self._listed.pop(feed, None)
 
+    def begin_again(self) -> None:
+        for text in self._texts.values():
+            self._stop_reading(text)
+            if text.warm:
+                self._shelf.drop(text.entry)
+                text.entry, text.warm = Entry(text.entry.model, _HANDLE, text.entry.tokens), False
+        self._queue = dict.fromkeys(self._texts.values())
+
     def read(self, allowance: int | None, now: float) -> Effort:
         """Read up to `allowance` tokens. None is as many as suit a pass of their own."""
         total, efforts = 0, []
