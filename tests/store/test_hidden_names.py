@@ -178,7 +178,7 @@ async def test_a_prefills_hide_outlasts_it_until_she_deletes_the_matters_drafts(
         assert (await office.user.get(path, **query))["data"] == []
     await backups.back_up(address, tmp_path / "backup")
     assert b"merger" not in (tmp_path / "backup").read_bytes()
-    await backups.restore(tmp_path / "backup", str(tmp_path / "restored.db"), removals=None)
+    await backups.restore(tmp_path / "backup", str(tmp_path / "restored.db"), removals=address)
     async with office_on(tmp_path / "restored.db") as restored:
         for each in office, restored:
             draft = await each.user.create("The elk and the kite", matter="Sale", mask=True)
