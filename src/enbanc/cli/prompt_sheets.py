@@ -42,7 +42,7 @@ class Header(NamedTuple):
 
     @property
     def may_be_a_heading(self) -> bool:
-        """It has only "Prompts" to show for it."""
+        """It has only "Prompts" to show for it, which is not enough to choose among columns."""
         return self.fit == (1, False)
 
 
@@ -70,11 +70,10 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
     for line, cells, source in _records(text, header.delimiter, header.line, strict=True):
         if not any(cells) or cells == header.titles:
             continue
-        if header.may_be_a_heading and (
-            any(cell.lower() in _COLUMNS for cell in cells)
-            or any(cells[at] for at in range(titled[0], min(titled[-1], len(cells))) if at not in titled)
-        ):
-            raise SheetError(f'line {line} does not fit under line {header.line}; call the column "prompt"')
+        if "prompt" in header._replace(titles=cells).columns:
+            raise SheetError(f"line {line} is another header; give each table a file of its own")
+        if header.may_be_a_heading and sum(map(bool, cells)) > 1:
+            raise SheetError(f'line {header.line} may be a heading; call the column of prompts "prompt"')
         is_bare = header.delimiter == _ONE_COLUMN and not source.lstrip().startswith('"')
         if any(cells[titled[-1] + 1 :]) or (is_bare and _SEPARATOR.search(source.strip())):
             fix = "put the prompt in quotes, or give each column a title"
