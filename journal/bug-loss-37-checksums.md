@@ -6,7 +6,7 @@ A model that was testing 0.4.0 found it.
 
 **Cause.** SQLite's checksum was the value's length, and only four tables had one.
 
-**Fix.** Schema 8 stores a checksum beside each text and blob of content: CRC-32 on SQLite, SHA-256 on PostgreSQL. The database makes it, and `checksums.checked` raises inside any statement that reads a value which differs. The migration gives no valid checksum to a value that already ends in 3,000 zeros. Tokens can end so by right, so a page of them that went blank before the upgrade stays unseen.
+**Fix.** Schema 8 stores a checksum beside each text and blob of content: CRC-32 on SQLite, SHA-256 on PostgreSQL. The database makes it, and `checksums.checked` raises inside any statement that reads a value which differs. The migration gives no valid checksum to a value that already ends in 3,000 zeros, if no sound one can. Tokens and users' texts can end so by right, so a page of them that went blank before the upgrade stays unseen.
 
 **Test.** tests/store/test_every_page.py blanks each page of a seeded store in turn, on both databases. It also showed that `store check` missed a blank page in most of PostgreSQL's indexes, so that now reads them all. tests/store/test_damaged_stores.py flips bits.
 

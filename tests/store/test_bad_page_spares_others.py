@@ -79,3 +79,18 @@ async def test_a_backup_lacks_only_what_was_on_the_blank_page(tmp_path: Path, ta
         await backups.back_up(str(path), tmp_path / "backup")
     await backups.restore(tmp_path / "backup", new := str(tmp_path / "new.db"), removals=None)
     assert [loss.kind for loss in await repair.check(new)] == [table] * rows
+
+
+@pytest.mark.parametrize("table", ["inventory", "precedents"])
+async def test_a_blank_index_stops_no_record_of_removals(tmp_path: Path, table: str) -> None:
+    async with await open_store(path := tmp_path / "store.db") as store:
+        await store.accounts.add_key((await store.accounts.add_user("Ann", "firm-00")).id)
+    await backups.back_up(str(path), tmp_path / "backup")
+    with contextlib.closing(sqlite3.connect(path)) as file:
+        [(page,)] = file.execute(
+            f"SELECT rootpage FROM sqlite_master WHERE name = 'sqlite_autoindex_{table}_1'"
+        )
+    blank(path, page - 1, 4096)
+    await backups.back_up(str(path), record := tmp_path / "record", removals_only=True)
+    done = await backups.restore(tmp_path / "backup", str(tmp_path / "new.db"), removals=str(record))
+    assert done.live_keys == 1

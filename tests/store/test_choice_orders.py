@@ -21,6 +21,7 @@ from enbanc.gateway.masking.detector import Detector
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import StoreError, Unavailable
 from enbanc.store.backup import backups
+from enbanc.store.tables.forgotten import Forgotten
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig
 from tests.store.test_terms import is_all_erased
@@ -159,6 +160,7 @@ async def test_a_term_stays_hidden_until_she_releases_it(
     monkeypatch.setattr(Detector, "terms", AsyncMock(return_value={}))
     monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
     monkeypatch.setattr(Isolation, "beat", lambda _: None)
+    monkeypatch.setattr(Forgotten, "is_news_to", AsyncMock(return_value=False))  # She knows of the restore.
     draw, model, pending, first = random.Random(seed), Model(), list[Request](), str(tmp_path / "first.db")
     async with rig_on(first, standin_tokenizer()) as rig:
         await play(rig, model, pending, draw)

@@ -114,6 +114,7 @@ async def test_a_bit_that_flips_in_postgres_is_neither_served_nor_copied(tmp_pat
 async def test_an_upgrade_gives_no_checksum_to_a_value_whose_end_is_blank(tmp_path: Path) -> None:
     async with closing(connect(path := tmp_path / "old.db")) as old:
         await migrate(old, MIGRATIONS[:7])
+        await old.write("INSERT INTO file_pieces VALUES ('as she uploaded it', 1, $1)", bytes(5000))
         await old.write(
             "INSERT INTO tokenizers VALUES ('sound', $1), ('blank', $2)", b"a" * 5000, bytes(5000)
         )

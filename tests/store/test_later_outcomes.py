@@ -15,9 +15,10 @@ from enbanc.store.integrity import repair
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
+from enbanc.store.tables.forgotten import Forgotten
 from tests.store.furnished import LINE, NEST, OUTPUT, begin_batch, finish_batch, hide
 from tests.store.harm import lose
-from tests.store.samples import ROSTER, create, request
+from tests.store.samples import ROSTER, accepts, append, create, request
 
 ANN = Selection(user="ann")
 OLD, NEW, BACKUP = "store.db", "new.db", Path("backup")
@@ -177,3 +178,30 @@ async def test_no_key_works_in_a_half_restored_store(store: Store, monkeypatch: 
             await backups.restore(BACKUP, NEW, removals=OLD)
         with pytest.raises(StoreError, match="has not finished"):
             await served.accounts.authenticate(key)
+
+
+@pytest.mark.parametrize("ended", [False, True])
+async def test_a_rescue_keeps_all_else_of_a_session_whose_row_is_lost(store: Store, ended: bool) -> None:
+    session = await store.sessions.get(await hide(store, "heron"))
+    await backups.back_up(OLD, BACKUP)
+    assert await accepts(store, append(session, 0, [7] * 200))
+    assert await accepts(store, append(session, 200, [8], finish_reason="stop" if ended else None))
+    await lose(store, OLD, "sessions")
+    with pytest.raises(StoreError, match="has lost session"):
+        await backups.back_up(OLD, Path("rescue"))
+    await backups.restore(Path("rescue"), NEW, removals=None)
+    async with await open_store(NEW) as new:
+        await create(new)
+        assert (await repair.merge(NEW, BACKUP)).missing == []
+        assert (await new.sessions.read(session.id)).tokens == [7] * 200 + [8]
+        [choice] = (await new.scopes.read("ann", [NEST])).scopes[NEST].choices
+        assert choice.spellings == ("heron",)
+
+
+async def test_she_is_told_of_a_matter_that_lived_on_only_in_later_drafts(store: Store) -> None:
+    first = await hide(store, "heron")
+    await backups.back_up(OLD, BACKUP)
+    await create(store, matter="Nest")
+    await store.sessions.delete(first)
+    async with await restored() as new:
+        assert await Forgotten(new.database).is_news_to("ann", telling=False)

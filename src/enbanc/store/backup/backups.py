@@ -262,7 +262,11 @@ async def restore_from(
         if not (removals or is_latest) or (is_record and later.version < _COUNTS_RECORDED_SINCE):
             await Forgotten(target).note(await hides.anybody(target))
         elif is_record:
-            await Forgotten(target).note(await hides.by_counts(backup.database, later.database, tables))
+            # A matter may have lived on in later drafts, of which a record knows nothing.
+            erased = await hides.by_choices(target, backup.database, tables)
+            await Forgotten(target).note(
+                erased | await hides.by_counts(backup.database, later.database, tables)
+            )
         elif removals:
             await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
         [(sessions, keys)] = await target.read(

@@ -13,7 +13,7 @@ from enbanc.store.backup.stamps import OWN, document, minutes_of
 from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity import missed_writes
-from enbanc.store.integrity.inventory import unlisting
+from enbanc.store.integrity.inventory import lost_entries, unlisting
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.migrations.inventory import LISTED
 from enbanc.store.tables import chunks
@@ -86,8 +86,20 @@ async def copy_all(source: Reader, target: Database, tables: Layout, progress: P
         for some in reading.lost(LISTED.keys() & tables, columns), reading.entries("scopes", columns):
             async for rows in some:
                 await _write(target, entries, columns, rows, ())
+        await _copy_texts_of_lost_sessions(reading, target)
         await _repeat_missed_writes(reading, target)
     return reading.damaged
+
+
+async def _copy_texts_of_lost_sessions(source: Reading, target: Database) -> None:
+    """An earlier copy may have such a session's row, but not all its tokens."""
+    pages, live = source.tables["pages"], source.tables["live"]
+    columns = [name for name in live.columns if name not in ("owner", "epoch")]
+    select = f"SELECT live.epoch + 1, {live.select(columns)}"
+    async for lost in lost_entries(target, "id, number", ["sessions"]):
+        await _write(target, pages, list(pages.columns), await _pages(source, [x[1] for x in lost]), ())
+        tails = await source.matching(live, select, ["id"], [row[:1] for row in lost])
+        await _write(target, live, ["epoch", *columns], tails, ())
 
 
 async def _repeat_missed_writes(source: Reading, target: Database) -> None:

@@ -14,6 +14,7 @@ from enbanc.store.backup import copying, fence
 from enbanc.store.backup.stamps import (
     CLOSED,
     FILLING,
+    HIGHEST_LISTED,
     HIGHEST_NUMBER,
     LINEAGE,
     WHOLE,
@@ -83,9 +84,10 @@ class Filling:
     async def complete(self, lineage: list[Fork], origin: Path | None = None) -> None:
         """The last write before `open`. A move names its `origin`, whose hand-over then decides."""
         [(highest,)] = await self.read(HIGHEST_NUMBER)
+        [(listed,)] = await self.read(HIGHEST_LISTED)  # A lost session keeps its number.
         self._lineage = msgspec.json.encode(lineage)
         await self.transact(
-            Statement("{number_sessions_after}", (max(highest, 1),)),
+            Statement("{number_sessions_after}", (max(highest, listed, 1),)),
             Statement(_PUT, (LINEAGE, self._lineage)),
             *([Statement(_PUT, (WHOLE, self._mark + b"\0" + os.fsencode(origin)))] if origin else []),
         )

@@ -77,8 +77,10 @@ class Reading:
                 try:
                     keys = await following(f"SELECT {key} FROM {table.name} WHERE", indexed)
                     rows = await self.matching(table, select, table.key, keys, where)
-                except Damaged:  # It is the index.
-                    rows = keys = await following(chosen, ", ".join(f"coalesce({x}, {x})" for x in table.key))
+                except Damaged:  # It is the index. To name another column keeps it from covering the read.
+                    other = f"{table.name}.{[*table.columns][-1]}"
+                    unindexed = ", ".join(f"coalesce({x}, {x})" for x in table.key)
+                    rows = keys = await following(f"{chosen} ({other} IS NULL) IS NOT NULL AND", unindexed)
             if rows:
                 yield [row[width:] for row in rows]
             if len(keys) < ROWS_AT_ONCE:

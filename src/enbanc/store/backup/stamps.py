@@ -34,7 +34,7 @@ OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE, DAMAGE)
 
 HIGHEST_NUMBER = """SELECT coalesce(max(number), 0) FROM (
     SELECT max(number) AS number FROM sessions UNION ALL SELECT max(number) FROM tombstones) AS either"""
-_HIGHEST_LISTED = "SELECT coalesce(max(number), 0) FROM inventory WHERE kind IN ('sessions', 'tombstones')"
+HIGHEST_LISTED = "SELECT coalesce(max(number), 0) FROM inventory WHERE kind IN ('sessions', 'tombstones')"
 _SIGNS_OF_LIFE = """SELECT (SELECT created_at FROM sessions ORDER BY number DESC LIMIT 1),
     (SELECT max(deleted_at) FROM tombstones), max(created_at), max(revoked_at) FROM keys"""
 
@@ -147,7 +147,7 @@ async def stamp_of(database: Reader) -> Stamp:
     if closed in (FULL, REMOVALS):
         counts = msgspec.json.decode(await document(database, COUNTS) or b"[]", type=list[int])
     else:
-        [(highest,)] = await first_readable(database, HIGHEST_NUMBER, _HIGHEST_LISTED)
+        [(highest,)] = await first_readable(database, HIGHEST_NUMBER, HIGHEST_LISTED)
         counts = [highest, await minutes_of(database)]
     return Stamp(
         closed,

@@ -7,13 +7,13 @@ from enbanc.store.database import Definition, DropTrigger, Migration, Only, Trig
 from enbanc.store.migrations.inventory import LISTED
 
 _HAD_ONE = "sessions", "search_blocks", "scopes", "file_pieces"
-_MAY_END_IN_ZEROS = "live", "pages", "search_blocks"
+_NEVER_END_IN_ZEROS = "rosters", "tokenizers", "scopes", "terms", "files"
 _BLANK_END = 3000
 """A page that holds the end of a row has more of the value than this many bytes."""
 
 
 def _adding(table: str, column: str) -> Iterator[Definition]:
-    """A value whose end was blank before the upgrade gets no valid checksum, and so counts as lost."""
+    """A value whose end is provably blank already gets no valid checksum, and so counts as lost."""
     name, made = checksum_column(table, column), f"{{checksum}}({column})"
     add = f"ALTER TABLE {table} ADD COLUMN {name} {{blob}}"
     if table in _HAD_ONE:
@@ -22,7 +22,7 @@ def _adding(table: str, column: str) -> Iterator[Definition]:
         yield Only("postgres", f"{add} GENERATED ALWAYS AS ({made}) STORED")
     yield Only("sqlite", add)
     blank = f"substr(CAST({column} AS BLOB), -{_BLANK_END}) = zeroblob({_BLANK_END})"
-    first = made if table in _MAY_END_IN_ZEROS else f"CASE WHEN {blank} THEN x'' ELSE {made} END"
+    first = f"CASE WHEN {blank} THEN x'' ELSE {made} END" if table in _NEVER_END_IN_ZEROS else made
     yield Only("sqlite", f"UPDATE {table} SET {name} = {first}")
     key = "id" if table == "live" else "rowid"
     body = f"UPDATE {table} SET {name} = {made} WHERE {key} = NEW.{key};"

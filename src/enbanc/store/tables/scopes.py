@@ -163,9 +163,8 @@ class Scopes:
     async def erase_orphans(self) -> None:
         """Erases what belongs to no session, as a restore can leave it."""
         for sql in (
-            "session_scopes WHERE NOT EXISTS (SELECT 1 FROM sessions WHERE id = session_id)",
-            """inventory WHERE kind = 'refers to ' || name
-               AND NOT EXISTS (SELECT 1 FROM sessions WHERE sessions.id = inventory.id)""",
+            f"session_scopes WHERE {_no_session('session_id')}",
+            f"inventory WHERE kind = 'refers to ' || name AND {_no_session('inventory.id')}",
             f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
             """inventory WHERE kind || '' = 'scopes'
                AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)
@@ -173,6 +172,12 @@ class Scopes:
             f"terms WHERE {unused('terms.user_id', 'terms.matter')}",
         ):
             await self._database.write(f"DELETE FROM {sql}")
+
+
+def _no_session(name: str) -> str:
+    """SQL. One that is lost but still listed may come back, and so keeps its Hides."""
+    return f"""NOT EXISTS (SELECT 1 FROM sessions AS s WHERE s.id = {name})
+               AND NOT EXISTS (SELECT 1 FROM inventory AS i WHERE i.id = {name} AND i.kind = 'sessions')"""
 
 
 def unused(user: str, scope: str) -> str:
