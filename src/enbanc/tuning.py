@@ -73,6 +73,8 @@ class Tuning:
     lone_long_text: float = 12_288
     """A long text keeps to two servers of each firm, and is read in passes of its own. Among short ones it
     takes the second to be long, since those passes cost them more than a second of ordinary reading would."""
+    lone_reading_s: float = 2
+    """Between the two, a text is long at a server that would take this long to read it."""
     turn_s: float = 0.22
     least_turn: float = 0.2
     """Such a pass ends at a multiple of the first, and reads for at least the second as a share of it."""
@@ -180,6 +182,7 @@ class Tuning:
     linger: float = 0.4
     """A pass waits for the other coordinators' batches for at most this share of a usual pass."""
 
-    def long_among(self, tokens: float, texts: float) -> int:
+    def long_among(self, tokens: float, texts: float, token_s: float = 0) -> int:
         """From how many tokens a text is long, where so many texts have so many in all."""
-        return int(self.long_text if tokens >= texts * self.long_text else self.lone_long_text)
+        lone = max(self.long_text, self.lone_reading_s / token_s if token_s else math.inf)
+        return int(self.long_text if tokens >= texts * self.long_text else min(lone, self.lone_long_text))

@@ -313,3 +313,19 @@ def test_a_contract_crosses_a_firms_link_once():
     assert carried("again", contract + text(2, 30)) < 2000
     assert SIZE < carried("edited", [*contract[: 3 * SIZE], 2, *contract[3 * SIZE :]]) < SIZE + 2500
     assert carried("another user's", contract, BEN) > 4 * SIZE
+
+
+@pytest.mark.parametrize(("token_s", "takes_turns"), [(6e-5, False), (6e-4, True)])
+def test_among_short_texts_a_middling_one_is_read_in_turns_at_a_slow_server(
+    monkeypatch, token_s, takes_turns
+):
+    firm = Firm(servers=1)
+    batcher = firm.scorers[0].batcher
+    monkeypatch.setattr("enbanc.worker.meter._measure", lambda *_: (0.02, 10, token_s, True))
+    batcher.meter.token_s, batcher.meter.is_sure = token_s, True
+    for user in range(1, 6):
+        firm.ask(text(user, 10), user)
+    firm.rounds(3)
+    firm.ask(text(0, 11_000))
+    firm.rounds(3)
+    assert bool(batcher.long_reads.queue) == takes_turns

@@ -27,7 +27,7 @@ async def test_after_a_coordinator_crash_sessions_resume_from_their_last_committ
     start_cluster: Callable[..., Cluster], sabotage: Callable[..., Saboteur]
 ) -> None:
     saboteur = sabotage("coordinator_dies_around_a_commit")
-    cluster = start_cluster(PACED, queue=False)
+    cluster = start_cluster(PACED)
     async with Witness(cluster) as user:
         transcripts = await user.begin([request(number, max_tokens=500) for number in range(6)])
         for moment in ("before", "in_flight", "in_transaction", "after"):
@@ -55,7 +55,7 @@ async def test_a_coordinator_that_dies_once_the_last_token_is_saved_still_ends_t
 async def test_committed_words_survive_any_crash_and_never_change(
     start_cluster: Callable[..., Cluster],
 ) -> None:
-    cluster = start_cluster(PACED, queue=False)
+    cluster = start_cluster(PACED)
     async with Witness(cluster) as user:
         finished = await user.write([request(50, max_tokens=20)])
         transcripts = [await user.create(request(number, max_tokens=400)) for number in range(8)]
@@ -131,7 +131,7 @@ async def test_a_malformed_or_stale_answer_is_never_blended(
     start_cluster: Callable[..., Cluster], sabotage: Callable[..., Saboteur]
 ) -> None:
     saboteur = sabotage("worker_answers_badly")
-    async with Witness(start_cluster(PACED, queue=False)) as user:
+    async with Witness(start_cluster(PACED)) as user:
         transcripts = await user.begin(
             [request(number, max_tokens=700, temperature=1) for number in range(6)]
         )

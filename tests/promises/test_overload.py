@@ -1,6 +1,7 @@
 """Those who wait outlive every crash, and bulk work that gave way goes on to the same tokens."""
 
 import asyncio
+import itertools
 import json
 from collections.abc import Callable, Sequence
 
@@ -53,15 +54,24 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         bulk = await user.begin([request(number, max_tokens=300, service_tier="flex") for number in range(3)])
         await until(lambda: all(each.tokens for each in bulk))
         lawyers: list[Transcript] = []
-        while not (lawyers and await all_wait(user, bulk + lawyers[-20:])):
-            lawyers += await user.begin([request(10 + len(lawyers) + number) for number in range(5)])
+        seeds = itertools.count(10)
+
+        async def overload(waiters: int) -> None:
+            """The queue drains while the test does anything else, so it is filled before each fault."""
+            while not (lawyers and await all_wait(user, bulk + lawyers[-waiters:])):
+                lawyers.extend(await user.begin([request(next(seeds)) for _ in range(5)]))
+
+        await overload(20)
         cancelled, deleted = lawyers.pop(), lawyers.pop()
         await user.call("POST", f"/v1/sessions/{cancelled.id}/cancel")
         await user.hang_up()
         await user.call("DELETE", f"/v1/sessions/{deleted.id}")
         batch = await begin_batch(cluster)
+        await overload(18)
+        await user.hang_up()
         await asyncio.gather(*(asyncio.to_thread(cluster.kill, x) for x in ("coordinator-0", "gateway-1")))
-        assert await all_wait(user, bulk + lawyers[-1:]), "the overload ended before the crash"
+        await overload(5)
+        await user.hang_up()
         cluster.crash()
     cluster.start()
     async with Witness(cluster) as user:

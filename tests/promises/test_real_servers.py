@@ -26,7 +26,7 @@ async def test_every_token_equals_the_reference_while_servers_are_killed(tmp_pat
     for firm in range(2):
         save_tiny(tmp_path / str(firm), seed=firm)
         flags += ["--model", str(tmp_path / str(firm))]
-    cluster = start_cluster(Conditions((Firm(weight=3, pass_ms=15), Firm(pass_ms=15))), *flags, queue=False)
+    cluster = start_cluster(Conditions((Firm(weight=3, pass_ms=15), Firm(pass_ms=15))), *flags)
     precedent = "The Tenant shall keep the Premises in good repair. " * 8
     async with Witness(cluster) as user:
         transcripts = []

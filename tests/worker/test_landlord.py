@@ -22,9 +22,16 @@ def test_lanes_that_need_little_share_evenly():
 
 
 def test_nobody_passes_the_lowest_ticket_and_turns_end_for_it():
-    first, second, running = leases(tenant(0, wanted=700), tenant(1, wanted=100), tenant(2, held=200))
+    over = Tenant(200, Claim(1, (2, 0), lasting=0))
+    first, second, running = leases(tenant(0, wanted=700), tenant(1, wanted=100), over)
+    assert (second.loan, running.suffices) == (0, True)
     assert (first.opening, second.opening, running.opening) == (600, 0, 0)
     assert (running.ceiling, running.pressed, running.last) == (WHOLE, True, 1)
+
+
+def test_room_that_the_lowest_ticket_cannot_use_yet_is_lent():
+    first, second, running = leases(tenant(0, wanted=700), tenant(1, wanted=100), tenant(2, held=200))
+    assert (first.opening, second.opening, second.loan, running.suffices) == (500, 0, 100, False)
 
 
 def test_a_session_that_is_larger_than_the_budget_gets_all_of_an_empty_server():

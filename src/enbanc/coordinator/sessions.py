@@ -13,7 +13,7 @@ from weakref import WeakSet
 
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.firms.panel import Panel
-from enbanc.coordinator.placement.states import Event
+from enbanc.coordinator.placement.states import Event, State
 from enbanc.coordinator.prefix_cache.followers import with_followers
 from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.coordinator.timing.stints import Stints
@@ -91,11 +91,13 @@ class OwnedSessions:
         return idle | {x.id: count for x, count in counts.items() if silent.get(x.id) or x.engine.is_writing}
 
     def queue(self) -> dict[str, Queued]:
-        return {
-            name: Queued(held_back, draft.session.created_at, draft.size)
-            for name, draft in self.held.items()
-            if (held_back := name in draft.panel.engine.held_back) or not draft.tokens
-        }
+        queue = {}
+        for name, draft in self.held.items():
+            engine = draft.panel.engine
+            held_back, lacks_room = name in engine.held_back, name in engine.states[State.AWAITING_ROOM]
+            if held_back or lacks_room or not draft.tokens:
+                queue[name] = Queued(held_back, draft.session.created_at, draft.size, lacks_room)
+        return queue
 
     def reading(self) -> dict[str, Reading]:
         own = {name: each for panel in self._panels for name, each in panel.engine.reading().items()}

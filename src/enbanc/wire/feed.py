@@ -122,6 +122,8 @@ class Queued(msgspec.Struct, array_like=True, order=True, gc=False):
     """Whether it waits because its user is over her share."""
     created_at: float
     tokens: int
+    lacks_room: bool = False
+    """Whether it awaits room at a firm, perhaps in mid-text."""
 
 
 class Status(msgspec.Struct, tag=2):

@@ -144,7 +144,7 @@ class Feeds:
         """
         queues = [status.queue for status in self.live.values()]
         own = next((queue[session] for queue in queues if session in queue), None)
-        if own is None or (begun and not own.held_back):
+        if own is None or (begun and not (own.held_back or own.lacks_room)):
             return None
         return 1 + sum(other < own for queue in queues for other in queue.values())
 

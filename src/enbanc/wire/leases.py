@@ -34,6 +34,10 @@ class Claim(msgspec.Struct, frozen=True, tag=40):
     """Of all that wait."""
     stuck: bool = False
     """Whether its roster has long lacked a firm. It then has only the room that no other lane wants."""
+    lasting: _Count | None = None
+    """While its lease is `pressed`: what its homes would take there without those whose turns are over."""
+    total: _Count = 0
+    """Roughly, of all its open sessions. Its homes and copies at one server can come to no more."""
 
 
 class Lease(msgspec.Struct, frozen=True, tag=41):
@@ -49,6 +53,10 @@ class Lease(msgspec.Struct, frozen=True, tag=41):
     ceiling: _Count
     """Beyond this its homes give way. It is `whole` unless the server is overfull."""
     pressed: bool = False
-    """Whether a session of some lane awaits room here, so that turns must end."""
+    """Whether a session of some lane awaits room here."""
     last: _Count = 0
     """The highest ticket that waits. A lane that starts a session takes a higher one."""
+    suffices: bool = True
+    """If it is `pressed`: whether ending turns would let the first waiter in, so that they must end."""
+    loan: _Count = 0
+    """Until then, what its homes may come to with sessions that give way as soon as that is so."""

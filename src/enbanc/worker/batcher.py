@@ -68,7 +68,8 @@ class Batcher:
     def plan(self, now: float, idle: list[Mirror]) -> Pass | None:
         """The mirrors that need nothing are added to `idle`."""
         mirrors = self._mirrors.values()
-        self._long = self._tuning.long_among(sum(x.held for x in mirrors), sum(x.homes for x in mirrors))
+        held, homes = sum(x.held for x in mirrors), sum(x.homes for x in mirrors)
+        self._long = self._tuning.long_among(held, homes, self.meter.sure_token_s)
         if self._has_finished:  # Other sessions may be waiting to read the same text.
             self._has_finished = False
             for mirror in self._mirrors.values():

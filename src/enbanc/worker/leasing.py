@@ -1,10 +1,12 @@
 """Shares out a model's `open_tokens` among the lanes that use it. It has no clock and no socket.
 
 While each lane needs less than an even share, that is its lease, and nothing more is said. Otherwise open
-sessions keep their room, and those that wait get the rest in the order of their tickets. None passes one that
-does not fit. The lowest ticket is first at every firm, so no two firms can keep room for each other's loser.
+sessions keep their room, and those that wait get the rest in the order of their tickets. Room that is too
+small for the first is lent to the others, and turns end only once that lets the first in. The lowest ticket
+is first at every firm, so no two firms can keep room for each other's loser.
 """
 
+from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -43,8 +45,14 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
         if taken() and taken() + claims[feed].wanted > fill:
             break
         granted[feed] = claims[feed].wanted
-    keep(stuck=True)
     blocked = waiting[len(granted) :]
+    lasting = sum(granted.values()) + sum(_lasting(held, claims[feed]) for feed, held in kept.items())
+    suffices = not (blocked and lasting) or lasting + claims[blocked[0]].wanted <= fill
+    loans, lent, free = dict.fromkeys(order, 0), 0, fill - taken()
+    for feed in [] if suffices else blocked[1:]:
+        loan = min(claims[feed].queued + kept[feed] // _GROWTH, max(free // len(blocked), 0))
+        loans[feed], lent = kept[feed] + loan, lent + loan
+    keep(stuck=True)
     each = max(fill - taken(), 0) // max(len(granted), 1)
     for feed in granted:
         behind = 0 if blocked else max(claims[feed].queued - claims[feed].wanted, 0)
@@ -52,22 +60,41 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
     needs = {feed: kept[feed] + granted.get(feed, 0) for feed in order}
     if blocked:
         openings = {feed: needs[feed] if feed in granted else 0 for feed in order}
-        openings[blocked[0]] = max(fill - taken() + kept[blocked[0]], 0)
+        openings[blocked[0]] = max(fill - taken() - lent + kept[blocked[0]], 0)
     else:
         level = _level(list(needs.values()), fill)
         openings = {feed: max(need, level) for feed, need in needs.items()}
+    step = max(whole // (_STEPS * len(needs)), 1)  # Copies fill a share, so it must never be stale.
+    needs = _with_copies(needs, claims, whole, step)
     level, leases = _level(list(needs.values()), whole), {}
-    level -= level % max(whole // (_STEPS * len(needs)), 1)  # Copies fill a share, so it must never be stale.
+    level -= level % step
     last = max((claims[feed].ticket[0] for feed in waiting), default=0)
     for feed, need in needs.items():
         share = min(max(need, level), whole)
         ceiling = kept[feed] if kept[feed] < tenants[feed].held else whole
-        leases[feed] = Lease(claims[feed].lane, whole, share, openings[feed], ceiling, bool(blocked), last)
+        terms = share, openings[feed], ceiling, bool(blocked), last, suffices, loans[feed]
+        leases[feed] = Lease(claims[feed].lane, whole, *terms)
     return leases
 
 
+def _lasting(held: int, claim: Claim) -> int:
+    return held if claim.lasting is None else min(held, claim.lasting)
+
+
+def _with_copies(
+    needs: Mapping[int, int], claims: Mapping[int, Claim], whole: int, step: int
+) -> dict[int, int]:
+    """The needs, raised evenly towards what each lane could fill with copies. An idle one has none."""
+    wishes = {feed: 0 if claim.stuck else int(claim.total / FILL) for feed, claim in claims.items()}
+
+    def raised(steps: int) -> dict[int, int]:
+        return {feed: max(need, min(steps * step, wishes[feed])) for feed, need in needs.items()}
+
+    return raised(bisect_right(range(1, whole // step + 1), whole, key=lambda x: sum(raised(x).values())))
+
+
 def is_news(lease: Lease, told: Lease | None, claim: Claim) -> bool:
-    if told is None or claim.wanted:
+    if told is None or claim.wanted or lease.suffices != told.suffices:
         return lease != told
     sizes = (lease.share, told.share), (lease.opening, told.opening)
     return (lease.ceiling, lease.pressed, lease.last) != (told.ceiling, told.pressed, told.last) or any(

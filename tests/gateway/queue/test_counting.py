@@ -56,3 +56,25 @@ def test_no_wait_is_promised_in_a_line_that_stands() -> None:
     waiter = [model.submit(length=8000) for _ in range(51)][-1].row.id
     model.run(60)
     assert not model.gate.position(waiter).is_moving
+
+
+def test_one_slow_draft_sets_no_limit_for_sessions_that_end_at_their_first_commit() -> None:
+    model = Model(idle_s=0.2, token_s=1e-5)
+    model.submit(length=40)
+    model.run(15)
+    for _ in range(2000):
+        model.submit("clerk", prompt=5, length=1, tier=Tier.BULK)
+    model.run(30)
+    assert not model.open
+
+
+def test_her_own_batch_does_not_make_her_draft_a_flood() -> None:
+    model = Model(max_sessions=200)
+    for _ in range(100):
+        model.submit("ada", prompt=5, length=1)
+        model.run(0.5)
+    model.run(5)
+    for _ in range(300):
+        model.submit("ada", prompt=5, tier=Tier.BULK)
+    assert len(model.running("ada")) == 200
+    assert model.submit("ada").row.tier == Tier.ORDINARY

@@ -5,6 +5,7 @@ room is neither kept nor made for a session that would then be held back.
 """
 
 import heapq
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 
@@ -13,7 +14,8 @@ import numpy as np
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.room import Room
 from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
-from enbanc.coordinator.placement.tenancy import Tenancy
+from enbanc.coordinator.placement.tenancy import Place, Tenancy
+from enbanc.decoding.arrays import Flags
 from enbanc.wire.leases import DRAFTS
 
 LONG_LIST = 1024
@@ -36,16 +38,18 @@ class Admission:
         self._over_share, self._most_entries = over_share, most_entries
         self.full_firm: int | None = None
         """The firm whose room the last admission ran out of."""
+        self._clearing: set[Place] = set()
+        """The servers without a lease at which ending turns would let the first waiter in."""
         self.tenancy = Tenancy()
 
     def admit(self, now: float) -> Iterator[tuple[Entry, Room]]:
         """The sessions that may run, each with the room that it must be given before the next is asked for.
 
         They go in order of arrival, except that where room is limited the user who holds least goes first.
-        None passes for being short, so a long one cannot starve. One that was interrupted
-        is not new, so it goes on whatever its user owes.
+        Others may pass one that does not fit, but only borrow their room, so a long one cannot starve.
+        One that was interrupted is not new, so it goes on whatever its user owes.
         """
-        self.full_firm = None
+        self.full_firm, self._clearing = None, set()
         self.tenancy.want(0, 0, set())
         if not self._states.waiting:
             return
@@ -55,21 +59,27 @@ class Admission:
         long_lists = any(_long_list(entry) for queue in queues.values() for entry in queue)
         entries = sum(map(_long_list, self._seated())) if long_lists else 0
         turns = sorted((held[user], queue[0].order, user) for user, queue in queues.items())
+        too_long = math.inf
         while turns:
             queue = queues[user := heapq.heappop(turns)[2]]
-            if self.full_firm is not None and queue[-1].state is not State.QUEUED:
-                continue  # Nothing more can start, and all of hers have been told why.
+            if all(len(each.tokens) >= too_long and each.state is not State.QUEUED for each in queue):
+                continue  # None of hers can start, and all have been told why.
             if not queue[0].is_interrupted and self._over_share(user):
                 self._turn_away(queue, Event.OVER_SHARE, now)
             elif _long_list(queue[0]) and entries >= self._most_entries:
                 self._states.move(queue.popleft(), Event.LISTS_BUSY, now)
-            elif self._fits(queue[0], room):
+            elif len(queue[0].tokens) < too_long and self._fits(queue[0], room):
                 entries += _long_list(queue[0])
                 held[user] += len(queue[0].tokens) * room.is_limited
-                self.tenancy.served()
+                queue[0].borrows = self.full_firm is not None
+                if not queue[0].borrows:
+                    self.tenancy.served()
                 yield queue.popleft(), room
             else:
-                self._counters["space_waits"] += self._turn_away(queue, Event.NO_ROOM, now)
+                too_long = min(too_long, len(queue[0].tokens))
+                longer = deque(each for each in queue if len(each.tokens) >= too_long)
+                queues[user] = queue = deque(each for each in queue if len(each.tokens) < too_long)
+                self._counters["space_waits"] += self._turn_away(longer, Event.NO_ROOM, now)
             if queue:
                 heapq.heappush(turns, (held[user], queue[0].order, user))
 
@@ -85,27 +95,42 @@ class Admission:
         return [entry for entry in seated if entry.slot is not None and room.relieve(entry.slot)]
 
     def turns_over(self) -> list[Entry]:
-        """While others await room, a turn ends once the session has doubled, which bounds what is read again.
+        """The sessions that must give way because that lets a waiter in, of this lane or another.
 
-        Usually the prefix cache still has the text, and nothing is.
+        Usually the prefix cache still has their texts when they return. None goes before it has written.
         """
-        return [
-            entry
-            for entry in (self._seated() if self.full_firm is not None or self.tenancy.pressed else ())
-            if len(entry.tokens) >= (began_with := len(entry.arrival.prefix)) + max(began_with, LEAST_TURN)
-        ]
+        if not self._dispatch.is_limited:
+            return []
+        seated, tenancy = self._seated(), self.tenancy
+        tenancy.total, tenancy.lasting = sum(len(entry.tokens) + DRAFTS for entry in seated), {}
+        if not (tenancy.pressed or self._clearing):
+            return []
+        room, clearing = self._room(), self._clearing | tenancy.clearing
+        lasting = room.used_without(self._yielding())
+        tenancy.lasting = {at: int(lasting[at]) for at in tenancy.leases}
+        over = [x for x in seated if x.slot is not None and _must_yield(x) and clearing & room.homes(x.slot)]
+        return over if all(len(entry.tokens) > len(entry.arrival.prefix) for entry in over) else []
+
+    def _yielding(self) -> list[int]:
+        return [entry.slot for entry in self._seated() if entry.slot is not None and _must_yield(entry)]
 
     def _fits(self, entry: Entry, room: Room) -> bool:
-        if self.full_firm is None:
-            self.full_firm = room.full_firm(len(entry.tokens))
-            if self.full_firm is not None:
-                self._ask_for(len(entry.tokens), room)
-        return self.full_firm is None
+        """After the first that does not, `room` is what that one leaves for others to borrow."""
+        if (full_firm := room.full_firm(size := len(entry.tokens))) is None or self.full_firm is not None:
+            return full_firm is None
+        self.full_firm = full_firm
+        self._ask_for(size, room)
+        self._clearing = _places(self._room().freed_by(self._yielding(), size)) - self.tenancy.leases.keys()
+        room.borrow(self._clearing | self.tenancy.clearing)
+        if room.full_firm(size) is None:  # It passes another lane's waiter.
+            return True
+        room.keep_for(size)
+        return False
 
     def _ask_for(self, size: int, room: Room) -> None:
         """Of every firm, since one that has room now may give it away while another is making it."""
         queue = (*self._states[State.QUEUED].values(), *self._states[State.AWAITING_ROOM].values())
-        suitable = {(firm, server) for firm, server in np.argwhere(room.suitable(size)).tolist()}
+        suitable = _places(room.suitable(size))
         self.tenancy.want(size + DRAFTS, sum(len(entry.tokens) + DRAFTS for entry in queue), suitable)
 
     def _room(self) -> Room:
@@ -124,6 +149,16 @@ class Admission:
         for entry in sorted(waiting, key=lambda entry: (not entry.is_interrupted, entry.order)):
             queues.setdefault(entry.user, deque()).append(entry)
         return queues
+
+
+def _places(servers: Flags) -> set[Place]:
+    return {(firm, server) for firm, server in np.argwhere(servers).tolist()}
+
+
+def _must_yield(entry: Entry) -> bool:
+    """A turn is over once the session has doubled, which bounds what is read again."""
+    began_with = len(entry.arrival.prefix)
+    return entry.borrows or len(entry.tokens) >= began_with + max(began_with, LEAST_TURN)
 
 
 def _long_list(entry: Entry) -> int:

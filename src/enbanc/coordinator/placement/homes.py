@@ -51,7 +51,7 @@ _GATHERED = 3
 _STARVED_S = 5.0
 """A session that has waited this long at a server that answers is tried at one where none waits."""
 _READING_S = 60.0
-"""It is left for this much longer if its long text is said to be in a queue."""
+"""It is left for this much longer if its long text is said to be in a queue, from its last progress."""
 _SWAP_EVERY_S, _SETTLED_S = 1.0, 3.0
 """The least time between two moves of long texts, since loads are reported late, and between two of one."""
 
@@ -204,7 +204,7 @@ def _starved(trees: Trees, places: Records, sessions: Records, asked_before: flo
         root, size = trees.slots[slot]["root"], trees.slots[slot]["size"]
         if (
             sessions[slot]["unread_at"] > asked_before
-            and sessions[slot]["moved_at"] > asked_before - _READING_S
+            and max(sessions[slot]["moved_at"], sessions[slot]["advanced_at"]) > asked_before - _READING_S
         ):
             continue
         for firm in range(len(longest) if size and trees.marks[root]["asked_at"] < asked_before else 0):
@@ -264,6 +264,7 @@ class Homes:
             -np.inf,
             size,
             self._now,
+            -np.inf,
         )
         wanted = self._preferred(slot, size, room.servers) if self._sessions[slot]["long"] else ()
         self._places["home"][slot] = room.choose(size, position, loyalty, wanted, roams=roams)
@@ -424,7 +425,10 @@ class Homes:
         sessions, slots = self._sessions, self._editor.forest.slots[: len(self._sessions)]
         longs = np.flatnonzero(sessions["long"] & (slots["size"] > 0))
         for slot, handle, size in zip(longs, slots["handle"][longs], slots["size"][longs], strict=True):
-            sessions["unread"][slot] = size - unread[handle][0] if handle in unread else 0
+            left = size - unread[handle][0] if handle in unread else 0
+            if 0 < left < sessions["unread"][slot]:
+                sessions["advanced_at"][slot] = self._now
+            sessions["unread"][slot] = left
         sessions["unread_at"][sessions["unread"] > 0] = self._now
         if not len(longs) or (now := self._now) < self._swapped_at + _SWAP_EVERY_S:
             return

@@ -23,6 +23,7 @@ SESSION = np.dtype(
         ("unread_at", np.float64),  # when that was last so
         ("first_size", np.int64),
         ("moved_at", np.float64),
+        ("advanced_at", np.float64),  # when `unread` last fell
     ]
 )
 _NEARLY_FULL, _OVERFULL = 0.85, 4

@@ -4,20 +4,21 @@ A session advances only while every firm holds it, so the servers cannot each ch
 coordinator keeps to two rules in all that it sends, within the lease that each server has given it:
 
 - The sessions that have their home at a server fit in its budget, unless there is only one.
-- Copies have only what room the homes leave, so a copy never keeps a session waiting.
+- Copies have only what room the homes leave, so a copy never keeps a session waiting. But a former home that
+  is leaving, or has nothing else, stands in until the new one has the text.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
 
 import numpy as np
 
-from enbanc.coordinator.placement.loads import Loads, costs
+from enbanc.coordinator.placement.loads import Loads, costs, is_overdue
 from enbanc.coordinator.placement.tenancy import Place
 from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.forest.trees import NONE
 from enbanc.forest.work import ABSENT, NO_SOURCE
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.leases import DRAFTS, FILL, Lease
 
 __all__ = ["DRAFTS", "FILL", "Room", "is_limited", "spare_room", "trim_copies"]
@@ -41,6 +42,12 @@ def _used(takes: I64, places: Records, servers: Records) -> F64:
     return used
 
 
+@lean_kernel
+def _can_keep(server: np.void, used: float) -> bool:
+    """Whether a server that answers can stand in beyond its budget, at no other session's cost."""
+    return bool((server["leaving"] or not used) and not is_overdue(server))
+
+
 @kernel
 def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8, sources: U8) -> None:
     used = _used(takes, places, servers)
@@ -48,7 +55,10 @@ def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8,
         for slot, firm in np.ndindex(places.shape):
             copy = places[slot, firm]["copy"]
             if takes[slot] and copy != NONE and (copy != former[slot, firm]) == new:
-                if used[firm, copy] + takes[slot] <= (FILL if new else 1) * servers[firm, copy]["budget"]:
+                place, server = places[slot, firm], servers[firm, copy]
+                only_text = not new and place["since"] > 0 and place["proven"] <= place["since"]
+                fits = used[firm, copy] + takes[slot] <= (FILL if new else 1) * server["budget"]
+                if fits or (only_text and _can_keep(server, used[firm, copy])):
                     used[firm, copy] += takes[slot]
                 else:
                     places[slot, firm]["copy"], roles[firm, copy, slot] = NONE, ABSENT
@@ -79,12 +89,14 @@ class Room:
         self._offered = np.where(self._willing, self._budgets, 0)
         self._openings = FILL * self._budgets
         self._ceilings, self._wholes = self._budgets.copy(), self._budgets.copy()
+        self._loans = np.zeros(servers.shape)
 
     def under(self, leases: Mapping[Place, Lease | None]) -> Self:
         """Go by these leases. Any other server's budget is all that it has, and all ours."""
         for at, lease in leases.items():
             terms = (lease.opening, lease.ceiling, lease.whole) if lease else (0, np.inf, self._wholes[at])
             self._openings[at], self._ceilings[at], self._wholes[at] = terms
+            self._loans[at] = lease.loan if lease else 0
         self._offered = np.where(self._willing, self._wholes, 0)
         return self
 
@@ -96,8 +108,33 @@ class Room:
         """The servers that could become a home. A session that is too long for all of them runs alone."""
         if not self.is_limited:
             return self._willing
-        alone = (self._used == 0) & (self._budgets >= self._needed(size)) & (self._openings > 0)
-        return np.asarray(self.suitable(size) & (alone | (self._used + size + DRAFTS <= self._openings)))
+        return self._takers(size, self._used)
+
+    def _takers(self, size: int, used: F64) -> Flags:
+        alone = (used == 0) & (self._budgets >= self._needed(size)) & (self._openings > 0)
+        return np.asarray(self.suitable(size) & (alone | (used + size + DRAFTS <= self._openings)))
+
+    def homes(self, slot: int) -> set[Place]:
+        return set(enumerate(self._places["home"][slot].tolist()))
+
+    def used_without(self, slots: Sequence[int]) -> F64:
+        (takes := _takes(self._slots))[list(slots)] = 0
+        return _used(takes, self._places, self.servers)
+
+    def freed_by(self, slots: Sequence[int], size: int) -> Flags:
+        """The servers that would be takers without those slots, at the firms that have none."""
+        full = ~self.takers(size).any(axis=1, keepdims=True)
+        return np.asarray(full & self._takers(size, self.used_without(slots)))
+
+    def borrow(self, clearing: Iterable[Place]) -> None:
+        """Offer the leases' loans too, but nothing where room is being made for a waiter."""
+        self._openings = np.maximum(self._openings, self._loans)
+        for at in clearing:
+            self._openings[at] = 0
+
+    def keep_for(self, size: int) -> None:
+        """Offer none of the room that a waiter of this size has already found."""
+        self._openings = self._openings - (size + DRAFTS) * self.takers(size)
 
     def full_firm(self, size: int) -> int | None:
         """Of the firms that have servers but no taker, the one with the least room in all."""

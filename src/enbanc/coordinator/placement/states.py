@@ -118,6 +118,8 @@ class Entry:
     needs_proofs: bool = False
     """Whether its plain `k` has proved to be above a firm's cap."""
     has_run: bool = False
+    borrows: bool = False
+    """Whether it passed a session that awaits room, and so has no turn of its own."""
 
     @property
     def is_interrupted(self) -> bool:

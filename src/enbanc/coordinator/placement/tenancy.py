@@ -6,6 +6,8 @@ from enbanc.wire.leases import LAST_TICKET, Claim, Lease
 
 Place = tuple[int, int]
 """A firm and a server's number."""
+_STEPS = 32
+"""A total is rounded up to so many parts of a server's room, so that it is seldom news."""
 
 
 class Tenancy:
@@ -15,10 +17,18 @@ class Tenancy:
         self._ticket, self._last = (0, secrets.randbits(61)), 0
         self._wanted = self._queued = 0
         self._suitable: set[Place] = set()
+        self.total = 0
+        self.lasting: dict[Place, int] = {}
+        """As in `Claim`."""
 
     @property
     def pressed(self) -> bool:
         return any(lease and lease.pressed for lease in self.leases.values())
+
+    @property
+    def clearing(self) -> set[Place]:
+        """The servers at which turns must end."""
+        return {at for at, lease in self.leases.items() if lease and lease.pressed and lease.suffices}
 
     def hear(self, place: Place, lease: Lease) -> None:
         self.leases[place], self._last = lease, max(self._last, lease.last)
@@ -33,4 +43,7 @@ class Tenancy:
 
     def claim(self, place: Place, lane: int, *, stuck: bool) -> Claim:
         sizes = (self._wanted, self._queued) if place in self._suitable else (0, 0)
-        return Claim(lane, self._ticket, *sizes, stuck)
+        lease = self.leases.get(place)
+        step = max(lease.whole // _STEPS, 1) if lease else 1
+        lasting = self.lasting.get(place) if lease and lease.pressed else None
+        return Claim(lane, self._ticket, *sizes, stuck, lasting, -(-self.total // step) * step)

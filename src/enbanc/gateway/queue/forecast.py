@@ -140,6 +140,9 @@ class Forecast:
             self._output = max(self._output, output, hoped)
         self._best_output = max(self._best_output, output)
 
+    def forget_limit(self) -> None:
+        self._output, self._pressed_s, self._proven, self.inherited = None, 0.0, False, 0
+
     def note_ends(self, ended: int, tokens: int, passed_s: float) -> None:
         fading = math.exp(-passed_s / _LENGTH_S)
         self._written, self._ended = self._written * fading + tokens, self._ended * fading + ended

@@ -137,6 +137,8 @@ class Gate:
         self._queued_at = self._moved_at = math.inf
         self._silent_s = self._read_s = 0.0
         """For how long sessions have been under way with no commit, and the reading in that period."""
+        self._unmeasured_s = 0.0
+        """For how long somebody has waited with no session under way."""
         self._bulk_debt = 0.0
         """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
         self._before: dict[str, Open] = {}
@@ -218,7 +220,8 @@ class Gate:
         everybody = self._running + self.waiting
         if everybody < config.busy_sessions and not self.waiting:
             return session
-        own = self.company(session)[0] + sum(x.user == user for band in bands for x in band.running)
+        running = sum(x.user == user and x.tier != Tier.BULK for band in bands for x in band.running)
+        own = self.company(session)[0] + running
         if own < config.user_share * max(self._running, config.busy_sessions):
             return session
         self._flooders.add(user)
@@ -312,6 +315,11 @@ class Gate:
             self._measure(gains, period_s, binds=binds)
         gone = (before[name] for name in before.keys() - self._before.keys())
         ended = sum(self._is_quiet or self._band(x) is self._lawyers for x in gone)  # not those that gave way
+        self._unmeasured_s = 0 if gains or not binds else self._unmeasured_s + passed_s
+        if (
+            ended and self._unmeasured_s > _STALL_S
+        ):  # They end at their first commit, and have no speed to keep.
+            self._forecast.forget_limit()
         self._forecast.note_ends(ended, sum(gains), passed_s)
 
     def _measure(self, gains: Sequence[int], seconds: float, *, binds: bool) -> None:

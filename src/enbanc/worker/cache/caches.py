@@ -83,7 +83,7 @@ class Caches:
 
     @property
     def has_chores(self) -> bool:
-        return bool(self._chores)
+        return bool(self._chores) or self._library.can_read
 
     def hear(self, news: Tagged | Erased) -> None:
         if isinstance(news, Tagged):
@@ -172,6 +172,7 @@ class Caches:
         self._shelf.expire(now)
         self._shelf.set_aside(self._parked())
         self._library.expire(now)
+        self._library.retry()
 
     def forget_sessions(self) -> None:
         """Drop all that was read or taken for sessions, open or ended, and read published texts again."""

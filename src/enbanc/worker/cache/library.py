@@ -43,7 +43,7 @@ class Library:
         self._listed: dict[int, dict[str, tuple[Model, bytes]]] = {}
         self._left_at: dict[int, float] = {}
         self._queue: dict[_Text, None] = {}
-        """The texts to read, in order. One that did not fit returns here when another is withdrawn."""
+        """The texts to read, in order. One that did not fit returns here once it does."""
 
     @property
     def warm(self) -> int:
@@ -81,6 +81,20 @@ class Library:
                 text.entry, text.warm = Entry(text.entry.model, _HANDLE, text.entry.tokens), False
         self._queue = dict.fromkeys(self._texts.values())
 
+    def retry(self) -> None:
+        """Queue the cold texts that fit now. The shelf's room changes with parking and with withdrawals."""
+        for text in self._texts.values():
+            if not text.warm and text not in self._queue and self._fits(text):
+                self._queue[text] = None
+
+    @property
+    def can_read(self) -> bool:
+        text = next(iter(self._queue), None)
+        return text is not None and self._has_room(text.entry.model, len(text.entry.tokens))
+
+    def _fits(self, text: _Text) -> bool:
+        return self._shelf.fitting(text.entry.model, text.entry.tokens) == len(text.entry.tokens)
+
     def read(self, allowance: int | None, now: float) -> Effort:
         """Read up to `allowance` tokens. None is as many as suit a pass of their own."""
         total, efforts = 0, []
@@ -105,7 +119,7 @@ class Library:
     def _begin(self, text: _Text, now: float) -> bool:
         """Start from what another published text has in common with it. False if there is no room."""
         model, tokens = text.entry.model, text.entry.tokens
-        if self._shelf.fitting(model, tokens) < len(tokens):
+        if not self._fits(text):
             del self._queue[text]
             return False
         text.read, elder = self._shelf.longest(model, tokens)
@@ -130,7 +144,7 @@ class Library:
         self._stop_reading(text)
         if text.warm:
             self._shelf.drop(text.entry)
-            self._queue |= dict.fromkeys(other for other in self._texts.values() if not other.warm)
+            self.retry()
 
 
 def _checked(packed: bytes, model: Model) -> I32:

@@ -37,6 +37,8 @@ class Routes:
         self.listed = list(dict.fromkeys(listed))
         self.known: dict[str, _Known] = {}
         """By name, the last named first."""
+        self._former: set[str] = set()
+        """Those of them that no longer run. Their addresses may have been put to another use."""
         self._file: Path | None = None
 
     def recall(self, folder: Path, *, keep: bool = False) -> None:
@@ -55,6 +57,7 @@ class Routes:
                 address.split(where)
                 known[name] = before if before and before.address == where else _Known(where)
         former = [each for each in self.known.items() if each[0] not in running]
+        self._former = {name for name, _ in former}
         self._keep(known | dict(former[:_FORMER]))
 
     def led(self, target: str, name: str) -> None:
@@ -64,11 +67,11 @@ class Routes:
     def to(self, name: str) -> list[list[Route]]:
         """The likeliest routes, and then the rest.
 
-        Any listed address that is no other coordinator's own may be a front or a balancer. A firm whose list
+        Any listed address that is no running coordinator's may be a front or a balancer. A firm whose list
         has led to this one keeps to its list, since that may be the only way that it means to use.
         """
         own, via = self.known[name].address, self.known[name].via
-        taken = {each.address for each in self.known.values()}
+        taken = {own} | {each.address for other, each in self.known.items() if other not in self._former}
         shared = [
             Route(target, name) for target in self.listed if target not in taken or target == via != own
         ]

@@ -1,4 +1,4 @@
-"""A lawyer's drafts do not wait behind her own bulk work."""
+"""Who waits at a coordinator, and what it says of them."""
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms.panel import Panel
@@ -18,3 +18,14 @@ def test_her_draft_starts_while_her_bulk_work_is_held_back() -> None:
     panel.engine.step(0)
     assert "39" in panel.engine.held_back
     assert "draft" in panel.engine.states[State.RUNNING]
+
+
+def test_a_session_that_awaits_room_in_mid_text_is_reported_as_waiting() -> None:
+    sessions, panel = OwnedSessions(), Panel(ROSTER, TOKENIZER, Engine(ROSTER, None), 0)
+    panel.engine.attach(0, 0, 0, max_entries=1000, audits=True)
+    panel.engine.limit(0, 100)
+    common = {"user": "ada", "roster": panel.id, "settings": Settings(seed=1), "created_at": 0, "count": 2}
+    for name in "ab":
+        sessions.adopt(Transcript(Session(id=name, prompt=PROMPT, **common), 0, WORDS[:2]), panel, 0)
+    panel.engine.step(0)
+    assert {name: each.lacks_room for name, each in sessions.queue().items()} == {"b": True}

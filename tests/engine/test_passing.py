@@ -1,0 +1,121 @@
+"""A session that awaits room stops nobody whose room it could not use, and no reading is thrown away."""
+
+import random
+
+import pytest
+
+from enbanc.coordinator.placement import admission
+from enbanc.wire.link import Load
+from enbanc.wire.reuse import handle_of
+from enbanc.worker.leasing import Tenant, divide, is_news
+from tests.engine.test_room import NO_COPIES, begin, limited, play, running, sizes_at
+
+WHOLE = 2500
+
+
+@pytest.fixture(autouse=True)
+def short_turns(monkeypatch):
+    monkeypatch.setattr(admission, "LEAST_TURN", 8)
+
+
+class Lanes:
+    """Several coordinators, among which each of a firm's servers leases its room."""
+
+    def __init__(self, count, servers=1):
+        self.rigs, self.servers = [limited(*[None] * servers) for _ in range(count)], range(servers)
+        self.lease()
+
+    def lease(self):
+        for link in self.servers:
+            claims = [rig.engine.tenancy.claim((0, link), 1, stuck=False) for rig in self.rigs]
+            tenants = {at: Tenant(rig.scorers[link].held(0), claims[at]) for at, rig in enumerate(self.rigs)}
+            for at, lease in divide(WHOLE, tenants).items():
+                engine = self.rigs[at].engine
+                if is_news(lease, engine.tenancy.leases.get((0, link)), claims[at]):
+                    engine.tenancy.hear((0, link), lease)
+                    engine.limit(link, lease.share)
+
+    def play(self, rounds):
+        for _ in range(rounds):
+            for rig in self.rigs:
+                play(rig)
+            self.lease()
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_short_drafts_go_on_while_a_contract_awaits_the_end_of_another(count):
+    lanes = Lanes(count)
+    first, second, short = (lanes.rigs[at % count] for at in range(3))
+    begin(first, "first", 1100, 150, user=1)
+    begin(short, "before", 5, 100, user=2)
+    lanes.play(5)
+    begin(second, "second", 1100, 10, user=3)
+    lanes.play(5)
+    begin(short, "after", 5, 100, user=4)
+    lanes.play(110)
+    assert not second.written["second"]
+    assert [len(short.written[name]) for name in ("before", "after")] == [100, 100]
+    lanes.play(60)
+    assert len(second.written["second"]) == 10
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_short_drafts_that_never_stop_coming_do_not_starve_a_contract(count):
+    lanes = Lanes(count)
+    begin(lanes.rigs[0], "first", 1100, 40, user=1)
+    lanes.play(5)
+    begin(lanes.rigs[0], "whole", WHOLE, 5, user=2)
+    for number in range(30):
+        lanes.play(5)
+        begin(lanes.rigs[-1], str(number), 100, user=3 + number)
+    assert len(lanes.rigs[0].written["whole"]) == 5
+    assert len(lanes.rigs[-1].written["0"]) > 20
+
+
+def test_idle_coordinators_leave_a_twins_room_to_a_contracts_copy():
+    lanes = Lanes(3, servers=2)
+    begin(rig := lanes.rigs[0], "contract", 1000)
+    lanes.play(10)
+    assert [len(sizes_at(rig, link)) for link in (0, 1)] == [1, 1]
+
+
+def test_a_leaving_home_stands_in_beyond_its_share_until_its_twin_has_the_text():
+    rig = limited(2000, 2000, tuning=NO_COPIES)
+    begin(rig, "contract", 1000)
+    play(rig, 5)
+    home = int(not len(sizes_at(rig, 0)))
+    rig.scorers[home].leaving, rig.budgets = True, {home: None}  # The twin is busy reading.
+    rig.engine.limit(home, 600)
+    play(rig, 15)
+    assert running(rig) == ["contract"]
+    assert len(rig.written["contract"]) >= 18
+
+
+def test_a_reading_that_advances_is_not_moved(monkeypatch):
+    rig = limited(None, None, tuning=NO_COPIES)
+    begin(rig, "contract", 5000)
+    rig.step()
+    homes, moves = rig.engine._dispatch._homes, []
+    servers, home = rig.engine._dispatch._servers.copy(), int(homes._places["home"][0, 0])
+    servers["warm"] = True
+    monkeypatch.setattr(homes, "_move", lambda *move: moves.append(move))
+    for second in range(1, 300):
+        rig.engine._editor.set_time(second)
+        homes.rebalance(servers, {handle_of("contract"): (10 * min(second, 200), 1.0)})
+        assert bool(moves) == (second >= 265)
+    assert moves[0] == (0, 0, 1 - home)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("seed", range(6))
+def test_with_little_room_and_long_prompts_every_session_ends_with_the_right_text(seed):
+    draw, asked = random.Random(seed), []
+    lanes = Lanes(1 + seed % 3, servers=1 + seed % 2)
+    for number in range(20):
+        rig, size = draw.choice(lanes.rigs), draw.choice([5, 5, 60, 400, 1100, 3000])
+        asked.append((rig, begin(rig, str(number), size, draw.choice([5, 70]), user=number % 7)))
+        lanes.play(draw.randrange(8))
+    lanes.play(1500)
+    assert [rig.written[str(at)] for at, (rig, _) in enumerate(asked)] == [
+        rig.expected(*x) for rig, x in asked
+    ]
