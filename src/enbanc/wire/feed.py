@@ -8,7 +8,6 @@ import msgspec
 
 from enbanc.domain.evaluation import Stance
 from enbanc.domain.events import Reading
-from enbanc.domain.session import Session
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
 from enbanc.wire.reuse import CacheUse
@@ -176,8 +175,6 @@ class Nudge(msgspec.Struct, tag=3):
     """Take this session, which is in the store, if no live coordinator has it."""
 
     session: str
-    new: Session | None = None
-    """The session as it was just saved, which spares the coordinator a read."""
 
 
 class Cancel(msgspec.Struct, tag=4):

@@ -7,15 +7,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
-from msgspec.structs import replace
 
 from enbanc.chores import persist
-from enbanc.domain.session import Session
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.dialling import dial
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.feed import (
-    MAX_REQUEST,
     Audit,
     AuditResult,
     Beat,
@@ -155,15 +152,6 @@ class Feeds:
             return None
         feed.chosen += 1
         return self.live[feed].coordinator
-
-    def nudge(self, session: Session, *, new: bool) -> None:
-        """Tell its owner that a session is in the store. A new one goes along, unless it is too long."""
-        frames = encode(
-            Nudge(session.id, replace(session, prompt_text="", messages=(), masking=None) if new else None)
-        )
-        if len(frames) > MAX_REQUEST:
-            frames = encode(Nudge(session.id))
-        self._write(session.owner, frames)
 
     def tell(self, owner: str | None, message: Nudge | Cancel) -> None:
         self._write(owner, encode(message))
