@@ -5,9 +5,9 @@ import random
 import pytest
 
 from enbanc.coordinator.placement import admission
-from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
 from enbanc.worker.leasing import Tenant, divide, is_news
+from tests.engine.rig import STEP_S
 from tests.engine.test_room import NO_COPIES, begin, limited, play, running, sizes_at
 
 WHOLE = 2500
@@ -119,3 +119,16 @@ def test_with_little_room_and_long_prompts_every_session_ends_with_the_right_tex
     assert [rig.written[str(at)] for at, (rig, _) in enumerate(asked)] == [
         rig.expected(*x) for rig, x in asked
     ]
+
+
+@pytest.mark.xfail(strict=True, reason="STOP-48: a contract's turn has no bound but its own end")
+def test_a_contract_that_loses_its_room_in_mid_text_writes_again_within_a_minute():
+    rig = limited(None)
+    for user, name in enumerate("ab"):
+        begin(rig, name, 2000, 2000, user=user)
+    play(rig, 10)
+    rig.engine.limit(0, 3000)
+    play(rig, 2)
+    before = {name: len(tokens) for name, tokens in rig.written.items()}
+    play(rig, round(60 / STEP_S))
+    assert [name for name in "ab" if len(rig.written[name]) > before[name] > 0] == ["a", "b"]

@@ -91,7 +91,10 @@ def test_nobody_delays_a_long_session_by_passing_it_and_it_runs_alone_if_it_must
     assert (running(rig), len(rig.written["a"]), rig.engine.full_firm) == (["long"], LEAST_TURN, 0)
     rig.engine.close("long")
     play(rig)
-    assert (running(rig), rig.engine.full_firm) == (["a", "b"], None)
+    assert (running(rig), rig.engine.full_firm) == (["a"], 0)  # Both have grown, and no longer fit together.
+    rig.engine.close("a")
+    play(rig)
+    assert (running(rig), rig.engine.full_firm) == (["b"], None)
 
 
 def test_a_server_with_less_room_stops_the_latest_sessions():
