@@ -42,8 +42,11 @@ async def _open_as_a_node(store: Path) -> None:
 
 
 @pytest.mark.parametrize("command", ["users admin", "ca revoke firm-00", "up"])
-def test_a_refused_command_leaves_a_store_to_the_release_that_serves_it(tmp_path: Path, command: str) -> None:
-    store, released = str(tmp_path / "store.db"), unpack(RELEASES[-1])
+@pytest.mark.parametrize("release", RELEASES[-2:])
+def test_a_refused_command_leaves_a_store_to_the_release_that_serves_it(
+    tmp_path: Path, command: str, release: str
+) -> None:
+    store, released = str(tmp_path / "store.db"), unpack(release)
     enbanc("users", "admin", "--store", store, env=released)
     if command == "up":
         home = Mock(**{"identity.return_value.admin_key": "another installation's"})
