@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import time
+import zlib
 from datetime import datetime
 from pathlib import Path
 
@@ -133,6 +134,13 @@ async def test_files_that_vanish_off_site_are_shipped_again(tmp_path: Path, far:
         for file in *gone, *far.rglob(first_parts):
             file.unlink(missing_ok=True)
         await until(lambda: all(map(Path.exists, gone)) and any(far.rglob(first_parts)), 0.5)
+        assert await restored_note(trio, far) == "kept"
+
+        old = labels(far)
+        for file in far.glob("backup/*/*F/bundle/1"):
+            file.unlink()
+        await until(lambda: labels(far)[-1] not in old, 0.5)
+        await shipped(trio.address)
         trio.kill()
         assert await restored_note(trio, far) == "kept"
 
@@ -246,6 +254,13 @@ async def test_a_nodes_folder_gives_the_log_that_its_archive_had_yet_to_take(tmp
         assert status == 0 and await noted(tmp_path / "whole.db") == "last", shown
 
         last = max(file.name[:24] for file in node.glob("archive/archive/**/*.zst"))
+        filled = max(
+            node.glob("postgres/pg_wal/0*"), key=lambda file: len(zlib.compress(file.read_bytes(), 1))
+        )
+        overwritten(10 * PAGE + 4096, bytes(4096))(filled)
+        status, shown = await command("restore", str(node), "--store", str(tmp_path / "short.db"))
+        assert status == 1 and "cannot be read beyond" in shown
+
         files = sorted(each for each in node.glob("postgres/pg_wal/0*") if re.fullmatch(r"\w+", each.name))
         for file in files[: [each.name for each in files].index(last) + 2]:
             file.unlink()  # as more log would have made PostgreSQL do

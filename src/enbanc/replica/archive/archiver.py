@@ -98,9 +98,11 @@ class Archiver:
 
     def require_undamaged(self, backup: Backup) -> None:
         """One that this node has just taken. Its disk has the bad page, so it makes way for another node."""
-        if backup.damaged:
+        if backup.bad_page:
             self._member.bad_editions |= {self._disk.edition} - {""}
             raise Hindrance("a backup met a damaged page on the primary's disk")
+        if backup.spoiled:
+            raise Hindrance("a new backup lacks some of its files")
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -272,7 +274,8 @@ class Archiver:
         await self._expire(known, place)
         kept = self._worth_keeping(known, place)
         for backup in kept:
-            if backup in other.catalog.backups and backup not in self._held.backups and not self._in_use:
+            lacking = backup not in self._held.backups and not backup.spoiled
+            if lacking and backup in other.catalog.backups and not self._in_use:
                 if all(each < backup for each in self._held.backups):
                     await self._make_room(backup.size)
                 repository.require_room(self._held, backup.size)

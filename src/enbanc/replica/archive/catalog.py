@@ -4,8 +4,9 @@ import configparser
 import json
 import math
 import re
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 from enbanc.replica.election.timelines import SEGMENT, History, parse_lsn, parse_name
 
@@ -35,8 +36,14 @@ class Backup(NamedTuple):
     restored_size: int
     ended_by: float = 0.0
     """The first moment that it is sure to be restorable to."""
-    damaged: bool = False
-    """Whether it met a page with a wrong checksum, or could not be read back."""
+    bad_page: bool = False
+    """Whether it met a page with a wrong checksum."""
+    spoiled: bool = False
+    """Whether a file of it is missing, short or could not be read back."""
+
+    @property
+    def damaged(self) -> bool:
+        return self.bad_page or self.spoiled
 
     def is_misdated(self, now: float) -> bool:
         """Until its date has come, pgBackRest refuses to take another."""
@@ -55,11 +62,16 @@ class Catalog(NamedTuple):
     """Of every file, by its path in the repository."""
 
     @classmethod
-    def of(cls, sizes: Mapping[str, int], info: str) -> Self:
+    def of(cls, sizes: Mapping[str, int], info: str) -> "Catalog":
         """`info` is the text of `backup.info`."""
         backups = [each for each in _listed(info) if f"{BACKUPS}/{each.label}/{MANIFEST}" in sizes]
         log = {found[1] or found[2]: found[0] for found in map(_LOG_FILE.fullmatch, sizes) if found}
-        return cls(sorted(backups), log, sizes)
+        stored = Counter[str]()
+        for path, size in sizes.items():
+            if (folder := _BACKUP.match(path)) and MANIFEST not in path:
+                stored[folder[0]] += size
+        short = {each.label for each in backups if stored[f"{BACKUPS}/{each.label}"] < each.size}
+        return cls(sorted(backups), log, sizes).despite(short)
 
     def __or__(self, other: "Catalog") -> "Catalog":
         log = other.log | self.log
@@ -67,7 +79,7 @@ class Catalog(NamedTuple):
 
     def despite(self, spoiled: Collection[str]) -> "Catalog":
         """These backups count as damaged, and these files of log as missing."""
-        backups = [each._replace(damaged=each.damaged or each.label in spoiled) for each in self.backups]
+        backups = [each._replace(spoiled=each.spoiled or each.label in spoiled) for each in self.backups]
         return Catalog(
             backups, {name: at for name, at in self.log.items() if name not in spoiled}, self.sizes
         )
@@ -146,5 +158,5 @@ def _listed(info: str) -> Iterator[Backup]:
             size=facts["backup-info-repo-size"],
             restored_size=facts["backup-info-size"],
             ended_by=facts["backup-timestamp-stop"] + 1,
-            damaged=bool(facts.get("backup-error")),
+            bad_page=bool(facts.get("backup-error")),
         )

@@ -18,6 +18,8 @@ from enbanc.replica.archive.moments import Commit
 from enbanc.replica.archive.offsite import Offsite
 from enbanc.replica.archive.plan import Plan, parts_in
 from enbanc.replica.archive.repository import FOLDER
+from enbanc.replica.archive.soundness import last_page
+from enbanc.replica.election.records import torn
 from enbanc.replica.election.timelines import SEGMENT, History, format_lsn, parse_name
 from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
@@ -46,6 +48,7 @@ class Archive:
         """Of the log after the archive's whole files."""
         self._end: float = 0
         """A replay of all the log must come to this place."""
+        self._own_log: Path | None = None
 
     async def gather_end(self, node: Path | None) -> None:
         plan, history = self._plan, self._history
@@ -63,13 +66,22 @@ class Archive:
 
     def _take_own_log(self, folder: Path) -> bool:
         """What the node has yet to archive. False if that does not follow on from its archive."""
-        lsn = self._plan.whole
+        self._own_log, lsn = folder, self._plan.whole
         while (file := folder / self._history.file(lsn)).exists():
             self._last_files.append(file)
             lsn += SEGMENT
         own = [parse_name(each.name) for each in folder.glob("[0-9A-F]" * 24)]
         joined = self._last_files or (folder / self._history.file(lsn - SEGMENT)).exists()
         return all(on <= self._history.timeline and (joined or number * SEGMENT < lsn) for on, number in own)
+
+    def _goes_on(self, replayed: int) -> bool:
+        """PostgreSQL takes a gap or a bad block for the end. A node's log may end with one torn record."""
+        if replayed < self._end or not (folder := self._own_log):
+            return replayed < self._end
+        last = max((last_page(file) for file in self._last_files), default=0)
+        return replayed < last and not torn(
+            lambda n: folder / self._history.file(n * SEGMENT), replayed, last
+        )
 
     def backups_for(self, target: Target) -> list[Backup]:
         """The best first. The log leads to the same place from each."""
@@ -100,7 +112,7 @@ class Archive:
                 async with copies.serving(self._programs, data, sockets) as copy:
                     [(replayed, moment)] = await copy.read(_REPLAYED)
                     moment = moment or backup.began_at
-                    if target is None and replayed < self._end:  # PostgreSQL takes a gap for the end.
+                    if target is None and self._goes_on(replayed):
                         raise Hindrance(
                             f"its log cannot be read beyond {when(moment)}, though there is more. "
                             "Try again, or give the rest up by naming that moment with --at"

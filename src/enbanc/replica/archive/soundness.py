@@ -25,6 +25,13 @@ async def is_sound(programs: Programs, file: Path, start: int = 0, stop: int = S
     return True
 
 
+def last_page(file: Path) -> int:
+    """The place of the last that was written, or 0. A file that is reused has pages of an earlier place."""
+    content, base = file.read_bytes().ljust(SEGMENT, b"\0"), parse_name(file.name)[1] * SEGMENT
+    places = range(base, base + SEGMENT, PAGE)
+    return max((at for at in places if HEADER.unpack_from(content, at - base)[0] == at), default=0)
+
+
 def _has_no_whole_record(file: Path, base: int, start: int, stop: int) -> bool:
     """Then its pages are all there, and a record runs through the last or began before the first."""
     content, places = file.read_bytes().ljust(SEGMENT, b"\0"), range(start - start % PAGE, stop, PAGE)
