@@ -25,6 +25,8 @@ async def assess(gateway: Gateway, intervals: Sequence[Interval] = ()) -> Report
             Concern("node", name, f"{name} cannot reach the store, and sends its clients elsewhere.")
         )
     found += missed
+    if failure := gateway.admission.failure:
+        found.append(Concern("node", gateway.coordinators.name, f"No session leaves the queue: {failure}"))
     found += certificates.warnings(expiries.items(), time.time())
     found += other_versions(feeds.other_versions.recent, statuses)
     found += [Concern("store", "", sentence) for sentence in gateway.store_watch.problems()]
