@@ -280,8 +280,9 @@ class Worker:
         self.twins.flush()
         read = self.caches.read_precedents(0)
         if chores := self.caches.take_chores():
-            run = partial(run_chores, chores)
+            run, self.twins.unproven = partial(run_chores, chores), True
             await (self._pacer.run(run, read, started) if read.tokens else self._pacer.aside(run))
+            self.twins.unproven = False
             self._report.read += int(read.tokens)
         elif not self.summonses:
             self.timesheet.begin("idle", time.monotonic())

@@ -72,6 +72,8 @@ class Twins:
         self._timer: asyncio.TimerHandle | None = None
         self._promised_until = self._overrun_at = -math.inf
         self._passing = False
+        self.unproven = False
+        """Whether work between passes may have packed a parcel, and its probe has yet to end."""
 
     def trust(self, firms_root: bytes) -> None:
         """The root that signs firms' certificates, which only coordinators have at first."""
@@ -207,7 +209,8 @@ class Twins:
         if not self._exchange.linked:
             return
         now, watcher = time.monotonic(), watcher_of(self.config.server, self._exchange.linked)
-        for number, beat in list(self._exchange.beats(now, next_s, watcher, parcels=not self._passing)):
+        proven = not (self._passing or self.unproven)
+        for number, beat in list(self._exchange.beats(now, next_s, watcher, parcels=proven)):
             self._port.send(beat, now)
             self.outgoing[number].send_beat(beat)
         self._promised_until = now + next_s
