@@ -6,7 +6,7 @@
 
 **Cause.** The replay was held only to the archive's end, and not to that of the node's own files.
 
-**Fix.** It must come to the last page that the node wrote, unless all the rest is one torn record. A bad block within that last page cannot be told from the end.
+**Fix.** It must come to the last page that the node wrote, unless all the rest is one torn record. A bad block in a record that reaches that last page cannot be told from the end.
 
 **Test.** `test_a_nodes_folder_gives_the_log_that_its_archive_had_yet_to_take`.
 

@@ -19,7 +19,7 @@ from enbanc.replica.archive.offsite import Offsite
 from enbanc.replica.archive.plan import Plan, parts_in
 from enbanc.replica.archive.repository import FOLDER
 from enbanc.replica.archive.soundness import last_page
-from enbanc.replica.election.records import torn
+from enbanc.replica.election.records import torn_to
 from enbanc.replica.election.timelines import SEGMENT, History, format_lsn, parse_name
 from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
@@ -79,9 +79,7 @@ class Archive:
         if replayed < self._end or not (folder := self._own_log):
             return replayed < self._end
         last = max((last_page(file) for file in self._last_files), default=0)
-        return replayed < last and not torn(
-            lambda n: folder / self._history.file(n * SEGMENT), replayed, last
-        )
+        return torn_to(lambda number: folder / self._history.file(number * SEGMENT), replayed) < last
 
     def backups_for(self, target: Target) -> list[Backup]:
         """The best first. The log leads to the same place from each."""
