@@ -254,9 +254,8 @@ async def test_a_nodes_folder_gives_the_log_that_its_archive_had_yet_to_take(tmp
         assert status == 0 and await noted(tmp_path / "whole.db") == "last", shown
 
         last = max(file.name[:24] for file in node.glob("archive/archive/**/*.zst"))
-        filled = max(
-            node.glob("postgres/pg_wal/0*"), key=lambda file: len(zlib.compress(file.read_bytes(), 1))
-        )
+        later = [file for file in node.glob("postgres/pg_wal/0*") if file.name > last]
+        filled = next(file for file in sorted(later) if len(zlib.compress(file.read_bytes(), 1)) > 1 << 20)
         overwritten(10 * PAGE + 4096, bytes(4096))(filled)
         status, shown = await command("restore", str(node), "--store", str(tmp_path / "short.db"))
         assert status == 1 and "cannot be read beyond" in shown
