@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -148,6 +149,21 @@ async def test_a_clean_restart_only_pauses_the_store_beside_a_node_that_cannot_v
         last = (await status(trio, primary)).vote
         trio.stop(primary)
         trio.start(primary)
+        assert (await next_vote(trio, primary, last)).proven
+        await load.advance()
+
+
+async def test_a_primary_that_stalls_while_a_node_is_dead_keeps_its_vote(trio: Trio) -> None:
+    """Its PostgreSQL takes no connection for longer than the keeper waits for one, and must be restarted."""
+    await trio.healthy()
+    async with loaded(trio.address) as load:
+        primary, _, dead = await trio.healthy()
+        trio.kill(dead)
+        last, since = (await status(trio, primary)).vote, len(trio.log(primary))
+        trio.program(primary, "bin/postgres").suspend()
+        trio.program(primary, "patroni").kill()
+        await until(lambda: re.search("does not say where|restarting the data", trio.log(primary)[since:]))
+        trio.signal(primary, signal.SIGCONT)
         assert (await next_vote(trio, primary, last)).proven
         await load.advance()
 

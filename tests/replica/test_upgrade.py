@@ -16,7 +16,12 @@ pytestmark = pytest.mark.heavy
 
 @pytest.mark.parametrize(
     ("release", "order"),
-    [("4306bb9", "all at once"), ("e57d2b1", "all at once"), ("e57d2b1", "standbys first")],
+    [
+        ("4306bb9", "all at once"),
+        ("e57d2b1", "all at once"),
+        ("e57d2b1", "standbys first"),
+        ("988ffa1c", "standbys first"),
+    ],
 )
 async def test_folders_of_earlier_releases_open_whole(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, order: str, release: str

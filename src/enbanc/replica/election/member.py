@@ -189,6 +189,12 @@ class Member:
         return any(peer.reprieved for peer in self._peers.current().values())
 
     @property
+    def needs_proof(self) -> bool:
+        """Whether there is no primary, and a node that cannot vote, so that only proven votes will count."""
+        able = {node for node, peer in self._peers.current().items() if peer.disk in ("sound", "damaged")}
+        return not (self.damaged or self.source or self.members.electorate <= {self.index, *able})
+
+    @property
     def owes_vote(self) -> bool:
         """Whether only its PostgreSQL or Patroni keeps it from voting in this recess."""
         term, able = self.term, self._fit_to_vote and self.disk_takes_writes and not self.guest

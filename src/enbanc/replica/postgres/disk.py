@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
+import psutil
 import structlog
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -22,7 +23,7 @@ from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres import savepoints
 from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import Process, ProgramFailed, Programs
-from enbanc.replica.postgres.startup import IdleClock
+from enbanc.replica.postgres.startup import IdleClock, postmaster
 from enbanc.wire import address
 
 MEMBERS = "members.json"
@@ -224,7 +225,7 @@ class Disk:
         starting = asyncio.create_task(self.programs.run(pg_ctl, *start, capture=False))
         try:
             while not starting.done():
-                if not was_primary and await clock.read() > _OUT_OF_LOG_S and self._has_postmaster:
+                if not was_primary and await clock.read() > _OUT_OF_LOG_S and self.has_postmaster:
                     await self._stop_postgres()  # Patroni starts it again, and has it follow the primary.
                     self.first_start.touch()
                     return
@@ -237,8 +238,11 @@ class Disk:
             raise ProgramFailed(refusal)
 
     @property
-    def _has_postmaster(self) -> bool:
-        return (self.data / "postmaster.pid").exists()
+    def has_postmaster(self) -> bool:
+        """One that was killed leaves its file behind."""
+        with contextlib.suppress(OSError, ValueError):
+            return bool(psutil.pid_exists(postmaster(self.data)))
+        return False
 
     async def _start_earlier(self) -> None:
         """The control file must first say how far replay has to go. A primary's does so after one replay."""

@@ -282,13 +282,21 @@ class Keeper:
         return None if self._member.damaged or not self._disk.whole else resumed_at
 
     async def _stop_confirming(self) -> int:
-        """One that has crashed cannot say where its log ended, and a bad block looks just like the end."""
+        """One that has crashed cannot say where its log ended, and a bad block looks just like the end.
+
+        So one that only stalls is not killed while an election may need its answer.
+        """
         if self._patroni:
             self._patroni.kill()
         self._settings.reset()
-        with contextlib.closing(Probe(self._config.node, self._disk, STOP_S)) as probe:
-            if (end := await probe.stop_confirming()) is not None:
-                return end
+        while self._disk.has_postmaster:
+            with contextlib.closing(Probe(self._config.node, self._disk, STOP_S)) as probe:
+                if (end := await probe.stop_confirming()) is not None:
+                    return end
+            if not self._member.needs_proof:
+                break
+            log.warning("the database does not say where its log ends, and the next election needs that")
+            await asyncio.sleep(1)
         await self._stop()
         return max(self._disk.timelines.room(), self._disk.flushed)
 

@@ -37,12 +37,16 @@ class IdleClock:
     def _working(self) -> bool:
         with contextlib.suppress(OSError, ValueError, psutil.Error):
             if not (self._startup and self._startup.is_running()):
-                pid = int((self._data / "postmaster.pid").read_text().partition("\n")[0])
+                pid = postmaster(self._data)
                 self._startup = next(filter(_is_startup, psutil.Process(pid).children()), None)
             if self._startup:
                 flushing = _title(self._startup).endswith("startup")  # Afterwards it names a file of log.
                 return flushing or self._startup.status() in _WORKING
         return False
+
+
+def postmaster(data: Path) -> int:
+    return int((data / "postmaster.pid").read_text().partition("\n")[0])
 
 
 def _is_startup(process: psutil.Process) -> bool:
