@@ -74,13 +74,9 @@ patch.multiple(
     _handle_crash_recovery=lambda self: None,
     _sync_replication_slots=lambda *a: [],
 ).start()
-def await_version(*a, ask=Etcd3Client._ensure_version_prefix, **k):
-    for _ in range(100):
-        with contextlib.suppress(ValueError):  # A cluster that is just founded gives "not_decided".
-            return ask(*a, **k)
-        time.sleep(0.1)
-    return ask(*a, **k)
-Etcd3Client._ensure_version_prefix = await_version
+def assume_version(self, *a, **k):  # A cluster that is just founded gives none, and then 3.0.
+    self.version_prefix, self._cluster_version = "/v3", (3, 4, 0)
+patch.multiple(Etcd3Client, _ensure_version_prefix=assume_version).start()
 while not os.path.exists(sys.argv[1]):
     time.sleep(0.01)
 patroni.__main__.main()
