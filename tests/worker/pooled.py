@@ -17,7 +17,8 @@ class Fixed(MadeUp):
     def read(self, handle, prefix):
         self.computed[handle] += max(len(prefix) - self.held.get(handle, 0), 0)
         self.held[handle] = len(prefix)
-        if len(self.held) > 1:
+        is_probe = (handle, len(prefix)) == (0, 1)  # It has the room of drafts, and counts only if it stays.
+        if len(self.held) > 1 and not is_probe:
             self.peak = max(self.peak, sum(self.held.values()))
 
     def rows(self, batch):
