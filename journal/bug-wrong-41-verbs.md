@@ -6,7 +6,7 @@
 
 **Cause.** Each passage was judged alone, so only a list could show a first word to be a verb.
 
-**Fix.** A passage now also reports a name without its first word, if that opens a sentence, is a verb in the dictionary, and no other verb follows the name. That reading wins if the rest is a party which the earlier text, the matter or a source names. Common words before "clause" or "provision" are no name, and a figure in brackets belongs to the amount before it.
+**Fix.** A passage now also reports a name without its first word, if that opens a sentence, is a verb in the dictionary, and no other verb follows the name. That reading wins if the rest is a party which the earlier text, the matter or a source names. Common words between "a" and "clause" or "provision" are no name, and a figure in brackets belongs to the amount before it.
 
 "Mark Marlowe to sign" has the same shape, so the model is asked about the first word in a frame of its own. I tried six frames on the dictionary's verbs among 44 given names and 45 verbs, all chosen by me (a model).
 

@@ -52,5 +52,15 @@ async def test_a_clauses_subject_is_no_party(rig: Rig) -> None:
     assert "Zentara" not in await sent(rig, "Draft a Zentara Marine clause.")
 
 
+async def test_a_name_that_picks_out_a_clause_stays_hidden(rig: Rig) -> None:
+    for name in "Project Heron", "Silver Lake", "Iron Mountain":
+        assert name.split()[1] not in await sent(rig, f"Redraft the {name} clause so that it is mutual")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-54: it reads as an instruction")
+async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) -> None:
+    assert "Shell" not in await sent(rig, DEED + "Shell Quillon, the joint venture")
+
+
 async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:
     assert await sent(rig, "pay two hundred and fifty thousand dollars (250,000) now") == "pay [Amount 1] now"

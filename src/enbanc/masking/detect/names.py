@@ -211,7 +211,7 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
     if not telling and fits and previous not in _NOT_BEFORE_A_NAME and chance >= _CERTAIN:
         return kind, True
     is_role = _BEFORE_A_ROLE.search(before) and ends_a_phrase(reading, run[-1])
-    is_subject = _CLAUSE.match(reading.flat, end) and (len(run) > 1 or previous in ("a", "an"))
+    is_subject = _CLAUSE.match(reading.flat, end) and previous in ("a", "an")
     if not own or (
         (is_role or (is_subject and not (is_person or is_body))) and all(is_common(word.text) for word in run)
     ):
