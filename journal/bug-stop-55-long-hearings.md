@@ -8,4 +8,4 @@
 
 **Test.** `test_the_disputed_text_is_read_in_slices_between_passes`.
 
-**Open.** A server with no room for the text beside its sessions still reads it at once, since each slice would push out the last.
+**Open.** A server with no room for the text beside its sessions still reads it at once, since each slice would push out the last. `test_a_witness_with_no_spare_room_reads_in_slices_too` shows it.

@@ -26,4 +26,4 @@ With [the digests](bug-wrong-36-state-digests.md), a pass of SmolLM2-135M-Instru
 
 **Rejected.** A probe inside the pass's own batch would be nearly free. But a back end may compute a batch in any order, so a fault that began amid the pass could miss the probe and spoil the rest.
 
-**Open.** There is no retrial if the coordinator dies between the dispute and its summons, or if the server is away then.
+**Open.** There is no retrial if the coordinator dies between the dispute and its summons, or if the server is away then. `test_an_accused_process_is_retried_before_it_is_seated_again` shows both. [WRONG-61](bug-wrong-61-retrials.md) has a design that would close them.
