@@ -92,7 +92,6 @@ def test_every_session_ends_without_one_of_the_servers(hangs_up):
     rig.assert_ends_right(links=[1, 2, 3])
 
 
-@pytest.mark.usefixtures("unchecked")
 def test_taking_over_does_not_wait_for_the_prompts_that_are_queued(monkeypatch):
     rig = Busy()
     rig.rounds(7)

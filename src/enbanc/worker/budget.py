@@ -75,7 +75,9 @@ class Budget:
         )
         used = read + nodes[order] * (read == unread[order])
         left, going = budget - (np.cumsum(used) - used), ~new[order]
-        left[going] = np.maximum(left[going], reserved - (np.cumsum(used[going]) - used[going]))
+        # A session that a twin began is under way with its prompt unread, and could use up the reserve alone.
+        for group in going, going & (unread[order] <= tuning.session_tokens):
+            left[group] = np.maximum(left[group], reserved - (np.cumsum(used[group]) - used[group]))
         reads, served = np.empty_like(unread), np.empty(len(nodes), np.bool_)
         reads[order], served[order] = np.clip(left, 0, read), left > 0
         return reads + own, served
