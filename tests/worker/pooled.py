@@ -13,13 +13,15 @@ class Fixed(MadeUp):
     def __init__(self, style, open_tokens):
         super().__init__(style)
         self.open_tokens, self.held, self.peak, self.computed = open_tokens, {}, 0, Counter()
+        self.peak_between_probes = 0
 
     def read(self, handle, prefix):
         self.computed[handle] += max(len(prefix) - self.held.get(handle, 0), 0)
         self.held[handle] = len(prefix)
-        is_probe = (handle, len(prefix)) == (0, 1)  # It has the room of drafts, and counts only if it stays.
-        if len(self.held) > 1 and not is_probe:
+        if len(self.held) > 1:
             self.peak = max(self.peak, sum(self.held.values()))
+            if (handle, len(prefix)) != (0, 1):
+                self.peak_between_probes = max(self.peak_between_probes, sum(self.held.values()))
 
     def rows(self, batch):
         for handle, size in batch.asks[["handle", "trunk_size"]].tolist():
