@@ -6,4 +6,4 @@
 
 **Cause,** by reading, since I did not repeat the failure. The test made 20 waiters once, and they drained while it uploaded a batch and killed two nodes. The restarted gateway could also admit them all (STOP-41).
 
-**Fix.** The test fills the queue again before each fault, and checks every added session like the rest. The four crash tests use the shipped admission. All five passed once, at a load of about 130 on 32 cores.
+**Fix.** The test fills the queue again just before the kills, and checks every added session like the rest. The four crash tests use the shipped admission. With an earlier form of the first, all five passed once, at a load of about 130 on 32 cores.

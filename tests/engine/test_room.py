@@ -71,7 +71,10 @@ def test_with_twice_what_fits_all_end_within_the_limit_and_little_is_read_again(
         begin(rig, session, size, lengths[session])
     for _ in range(sum(lengths.values())):
         play(rig)
-        started |= dict.fromkeys(running(rig))
+        for name in running(rig):
+            if name not in started and any(str(earlier) not in started for earlier in range(int(name))):
+                assert rig.engine.states.entries[name].borrows
+            started[name] = None
         if not rig.engine.sessions:
             break
     assert {session: len(tokens) for session, tokens in rig.written.items()} == lengths
@@ -95,6 +98,17 @@ def test_nobody_delays_a_long_session_by_passing_it_and_it_runs_alone_if_it_must
     rig.engine.close("a")
     play(rig)
     assert (running(rig), rig.engine.full_firm) == (["b"], None)
+
+
+def test_a_session_that_cannot_borrow_room_keeps_its_place_behind_a_long_one():
+    rig = limited(1000)
+    for name, size in [("a", 100), ("long", 1500), ("b", 700)]:
+        begin(rig, name, size)
+    play(rig, 2 * LEAST_TURN + 10)
+    assert (running(rig), rig.written["b"]) == (["long"], [])
+    rig.engine.close("long")
+    play(rig)
+    assert running(rig) == ["b"]
 
 
 def test_a_server_with_less_room_stops_the_latest_sessions():

@@ -57,7 +57,7 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         seeds = itertools.count(10)
 
         async def overload(waiters: int) -> None:
-            """The queue drains while the test does anything else, so it is filled before each fault."""
+            """The queue drains while the test does other things, so it is filled again before the faults."""
             while not (lawyers and await all_wait(user, bulk + lawyers[-waiters:])):
                 lawyers.extend(await user.begin([request(next(seeds)) for _ in range(5)]))
 
@@ -70,8 +70,7 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         await overload(18)
         await user.hang_up()
         await asyncio.gather(*(asyncio.to_thread(cluster.kill, x) for x in ("coordinator-0", "gateway-1")))
-        await overload(5)
-        await user.hang_up()
+        assert await all_wait(user, bulk + lawyers[-1:]), "the overload ended before the crash"
         cluster.crash()
     cluster.start()
     async with Witness(cluster) as user:
