@@ -62,6 +62,17 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
     assert later["terms"] == {"hide": ["Ida Marlowe"], "release": []}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-57: it sends the old terms alone")
+async def test_another_seed_heeds_a_later_hide_in_a_draft_with_no_matter(page: Page, rig: Rig) -> None:  # noqa: F811
+    old = await rig.user.create("The osprey pays the heron", mask={"hide": ["heron"]})
+    await rig.user.create("The osprey pays", parent=old, mask={"hide": ["osprey"]})
+    await sign_in(page, rig.url, rig.user.key)
+    await page.goto(f"{rig.url}/#/draft/{old}")
+    async with page.expect_response("**/v1/masks*") as previewed:
+        await button(page, "Try another seed").click()
+    assert "osprey" not in (await (await previewed.value).json())["prompt"]
+
+
 async def test_her_terms_stay_hidden_if_the_draft_that_she_edits_is_deleted(page: Page, rig: Rig) -> None:  # noqa: F811
     old = await rig.user.create(OPENING, mask={"hide": ["Project Heron"]})
     await rig.user.call("POST", f"/v1/sessions/{old}/cancel")

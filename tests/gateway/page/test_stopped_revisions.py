@@ -70,6 +70,16 @@ def test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other() -> None:
     assert all(sentence in cut_off(CLAUSE, f"{A} {G} {B[:20]}").accepted() for sentence in SENTENCES)
 
 
+@pytest.mark.parametrize(
+    "added",
+    [F.replace("assign", "vary"), B.replace("pack", "carry")],
+    ids=["like a later one", "like the next"],
+)
+def test_a_stop_just_after_an_added_sentence_strikes_no_other(added: str) -> None:
+    accepted = cut_off(CLAUSE, f"{A} {added}").accepted()
+    assert [sentence for sentence in SENTENCES if sentence not in accepted] == []
+
+
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
     body = {"messages": msgspec.to_builtins(lay_out("revise", old, "Shorten it")), **more}
     session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]

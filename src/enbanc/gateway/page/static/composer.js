@@ -1,12 +1,13 @@
 // The form for a new clause, for the next one of a contract, and for editing and continuing an earlier one.
 
+import { discardQuestion } from "./deleting.js";
 import { byId, counted, element, number, say, whileBusy } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
 import { beingRead, collect, readFile } from "./files.js";
 import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
 import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
-import { Prefill, wasApproved } from "./prefill.js";
+import { Prefill } from "./prefill.js";
 import { countWords, hasWords, isRevision, join, split } from "./prompt.js";
 import { explain, report } from "./refusals.js";
 import { REUSED, STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
@@ -85,11 +86,7 @@ export class Composer {
       if (starts || event.target.matches("input, select")) event.preventDefault();
       if (starts) this.#form.requestSubmit();
     };
-    byId("discard").onclick = () => {
-      drop(this.#slot);
-      this.#prefill.discard();
-      this.open(this.#view, this.#earlier, this.#signal);
-    };
+    byId("discard").onclick = () => whileBusy(byId("discard"), () => this.#discard());
   }
 
   /** Show the form, with the clause of the session `earlier` if there is one, and any unsent changes. */
@@ -113,7 +110,6 @@ export class Composer {
     const outcome = awaited(this.#slot)?.outcome;
     const maybeSent = outcome || inDoubt(this.#slot) || recall(partlySent(this.#slot));
     byId("unsent").hidden = Boolean(maybeSent) || JSON.stringify(this.#values) === fresh;
-    byId("not-sent").hidden = wasApproved(this.#slot);
     this.#prefill.open(this.#slot);
     byId("starters").ariaBusy = false;
     byId("complete").hidden = view !== "edit" || earlier.finish_reason !== "stop";
@@ -239,9 +235,23 @@ export class Composer {
     byId("folded-words").textContent = counted(countWords(text), "word");
   }
 
+  async #discard() {
+    const [signal, { hides }] = [this.#signal, this.#prefill];
+    const question = hides.length && (await discardQuestion(this.#api, hides));
+    if (signal.aborted || (question && !confirm(question))) return;
+    drop(this.#slot);
+    this.#prefill.discard();
+    this.open(this.#view, this.#earlier, signal);
+  }
+
+  /** What an approval depends on, beside the contract. */
+  get #choices() {
+    return { hidden: this.#masking.hidden, matter: this.#request.matter, words: this.#fields.opening.value.trim() };
+  }
+
   #reviewPrefill() {
     const takesContract = ["new", "instruct"].includes(this.#mode);
-    this.#prefill.review(takesContract ? this.#fields.precedent.value : "", this.#masking.outgoing, this.#masking.hidden);
+    this.#prefill.review(takesContract ? this.#fields.precedent.value : "", this.#masking.outgoing, this.#choices);
   }
 
   /** The firms get all that the preview shows, with any words that she has typed so far, or nothing. */
@@ -258,7 +268,7 @@ export class Composer {
     this.#masking.enlarge(false);
     this.#focusEnd();
     const body = { ...text, mask: agreed.mask, preview: agreed.read?.preview };
-    const refusal = this.#prefill.start(body, contract, this.#masking.hidden);
+    const refusal = this.#prefill.start(body, contract, this.#choices);
     refusal.then((error) => error?.code === "preview_changed" && !signal.aborted && this.#masking.renew());
   }
 

@@ -1,4 +1,4 @@
-// What goes with a draft that she deletes. She is told all of it before she agrees.
+// What goes with a draft that she deletes, or a form that she discards. She is told all of it before she agrees.
 
 import { listed } from "./dom.js";
 import { formSlot, recall } from "./kept.js";
@@ -15,6 +15,16 @@ const quoted = (words) => `“${words}”`;
 export async function deletionQuestion(api, session) {
   const losses = [await endingHides(api, session), unsent(session), split(session).precedent && CONTRACT];
   return ["Delete this draft and its prompt for good?", ...losses].filter(Boolean).join("\n\n");
+}
+
+/** `hides` are those that the form's approvals saved. There is no question if none would end. */
+export async function discardQuestion(api, hides) {
+  const asking = [...new Set(hides.map(({ matter }) => matter))].map((matter) => {
+    const hide = [...new Set(hides.flatMap((each) => (each.matter === matter ? each.hidden : [])))];
+    return endingHides(api, { matter, masking: { terms: { hide } } });
+  });
+  const losses = (await Promise.all(asking)).filter(Boolean);
+  return losses.length ? ["Discard this text and the contract that you approved?", ...losses].join("\n\n") : "";
 }
 
 function unsent({ id }) {
@@ -35,6 +45,7 @@ async function endingHides(api, { id, matter, masking }) {
   const more = terms.length > MOST_NAMED ? [`${terms.length - MOST_NAMED} more`] : [];
   const named = listed([...terms.slice(0, MOST_NAMED).map(quoted), ...more]) || "any term";
   const forgetting = `forgets that you hid ${named}. The firms will get such words in a new draft, unless you hide them again.`;
+  if (!id) return `If ${quoted(matter)} has no draft, discarding this also ${forgetting}`;
   if (!matter) return `Unless another draft shares its choices, deleting it also ${forgetting}`;
   return `If this is the last draft of ${quoted(matter)}, deleting it also ${forgetting}`;
 }

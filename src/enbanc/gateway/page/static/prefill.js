@@ -20,7 +20,8 @@ const slotOf = (form) => `approved-${form}`;
 
 /**
  * The tab keeps each form's approvals, as it keeps the form: the `ids` of their sessions, the `note` that stays true
- * whatever comes next, and the `run` that is in force, with its `contract`, what was `hidden` then, and its `id`.
+ * whatever comes next, the `hides` that they saved in matters, and the `run` that is in force, with its `contract`,
+ * what was `hidden` then, the `matter`, her own `words`, and its `id`.
  */
 export class Prefill {
   #api;
@@ -56,21 +57,35 @@ export class Prefill {
 
   /** Erase all that she approved in the form on screen. */
   discard() {
-    for (const id of this.#kept.ids) this.#delete(id);
-    for (const request of this.#awaited) request.end = this.#delete;
+    this.#erase();
     drop(slotOf(this.#form));
     this.#resume();
   }
 
-  /** Take in the form's `contract`, the whole text that the firms would get, if that is known, and her `hidden` terms. */
-  review(contract, outgoing, hidden) {
+  /** Each `matter` in which an approval of this form saved `hidden` terms. Erasing the approval may end them. */
+  get hides() {
+    return this.#kept.hides ?? [];
+  }
+
+  #erase() {
+    for (const id of this.#kept.ids) this.#delete(id);
+    for (const request of this.#awaited) request.end = this.#delete;
+  }
+
+  /** Take in the form's `contract`, the whole text that the firms would get, if that is known, and her choices. */
+  review(contract, outgoing, { hidden, matter, words }) {
     this.#offered = contract.length >= WORTHWHILE && Boolean(outgoing);
     this.#opening &&= !outgoing;
-    if (!contract) return this.discard();
+    if (!contract && !this.hides.length) {
+      if (!wasApproved(this.#form)) return this.discard();
+      this.#erase();
+      return this.#update(this.#form, { ids: [], run: null, note: [CHANGED, "wait"] });
+    }
     const { run } = this.#kept;
-    const stands = run?.contract && (this.#opening || outgoing?.startsWith(run.contract));
-    // A Hide does not wait for its preview, and may be of a term in her own words, which were sent too.
-    if (run && !(stands && hidden.every((term) => run.hidden.includes(term)))) {
+    const stands = contract && run?.contract && (this.#opening || outgoing?.startsWith(run.contract));
+    // These do not wait for a preview, and may bear only on her own words, which were sent too.
+    const overruled = run && !run.read && (matter !== run.matter || !words.includes(run.words));
+    if (run && (!stands || overruled || hidden.some((term) => !run.hidden.includes(term)))) {
       // Not deleted, or the firms would also forget what comes before the change.
       if (run.id) this.#cancel(run.id);
       for (const request of this.#awaited) request.end ??= this.#cancel;
@@ -79,12 +94,13 @@ export class Prefill {
   }
 
   /** Send `body`, whose text the firms get with `contract` at its start. Resolves to the refusal, if there is one. */
-  async start(body, contract, hidden) {
+  async start(body, contract, { hidden, matter, words }) {
     if (this.#kept.run) return;
-    const [form, run] = [this.#form, { contract, hidden }];
+    const [form, run] = [this.#form, { contract, hidden, matter, words }];
+    const hides = matter && hidden.length ? [...this.hides, { matter, hidden }] : this.hides;
     const request = { form, end: null };
     this.#unanswered.add(request);
-    keep(slotOf(form), { ...this.#kept, run, note: [UNANSWERED] });
+    keep(slotOf(form), { ...this.#kept, hides, run, note: [UNANSWERED] });
     this.#resume();
     try {
       const asking = this.#api.read("v1/prefills?prompt=0", { method: "POST", body });
@@ -118,6 +134,7 @@ export class Prefill {
     const { run, note } = this.#kept;
     const sending = this.#awaited.some(({ end }) => !end);
     if (run && !run.id && !sending) return this.#update(this.#form, { run: null }); // A reload lost the answer.
+    byId("not-sent").hidden = wasApproved(this.#form);
     say(this.#note, ...(sending ? ["Sending the contract…", "busy"] : note));
     this.#showOffer(run);
     if (run?.id && !run.read) this.#follow(run, (this.#watching = new AbortController()).signal);
@@ -158,7 +175,7 @@ export class Prefill {
 }
 
 /** Whether the firms have, or may get, some version of this form's text. */
-export function wasApproved(form) {
+function wasApproved(form) {
   const kept = recall(slotOf(form));
   return Boolean(kept && (kept.ids.length || [UNANSWERED, CHANGED].includes(kept.note[0])));
 }
