@@ -9,3 +9,5 @@ A model that was testing 0.4.0 found it.
 **Fix.** `Stamp.counts_on_from` decides whether two states' counts can be compared.
 
 **Test.** `test_no_undelete_trusts_the_counts_of_an_abandoned_history` in tests/store/test_later_outcomes.py.
+
+The script that first showed it was rerun as an adapted copy.

@@ -1,6 +1,6 @@
 # The bugs' records
 
-Each file records one cause of a bug that was found before 0.3.0: how it showed, the fix, its test and its cost. The testers were models.
+[Those of 0.4.0](#found-in-040-and-since) are listed last. Each other file records one cause of a bug that was found before 0.3.0: how it showed, the fix, its test and its cost. The testers were models.
 A number in a file's name ranks the bug among those of its kind that were known in 0.2.0, worst first. A bug with several causes has several files.
 
 The records describe 0.3.0, and so do the words "open" and "partly fixed" in them. Later designs replaced many of their fixes:
@@ -354,3 +354,153 @@ The records describe 0.3.0, and so do the words "open" and "partly fixed" in the
 - [An unknown `before` gave an empty last page](bug-other-new-unknown-before.md)
 - [A Hide spilled into another matter](bug-other-new-unused-hides-spill.md)
 - [A disclosure record that the worker may only write stayed empty](bug-other-new-write-only-record.md)
+
+## Found in 0.4.0 and since
+
+The README's known issues say which are still open.
+
+- [LOSS-25: a node's proof outlived its PostgreSQL](bug-loss-25-own-recovery.md)
+- [LOSS-26: a standby voted with log that it could not replay](bug-loss-26-unreplayable-vote.md)
+- [LOSS-27: a standby that reconnected counted twice](bug-loss-27-counted-twice.md)
+- [LOSS-28: an unreadable record of members founded a second store](bug-loss-28-unreadable-members.md)
+- [LOSS-29: the last copy of rows or commits was given up unasked](bug-loss-29-last-copies.md)
+- [LOSS-30: installed as the manual says, nobody could restore](bug-loss-30-deployed-restore.md)
+- [LOSS-31: a late upload or a 404 cut the off-site log](bug-loss-31-late-upload.md)
+- [LOSS-32: the status was clean though a restore would fail](bug-loss-32-clean-status.md)
+- [LOSS-33: a wrong date erased the history, and three days were two](bug-loss-33-wrong-date.md)
+- [LOSS-34: a store confirmed what it could never ship, and no archive was verified](bug-loss-34-unshipped-and-unverified.md)
+- [LOSS-35: a backup overwrote the only copy of lost rows](bug-loss-35-backup-replaces-only-copy.md)
+- [LOSS-36: a backup gave a damaged store a new identity](bug-loss-36-new-identity.md)
+- [LOSS-37: a blank page of SQLite changed committed tokens](bug-loss-37-checksums.md)
+- [LOSS-38: one bad bit in SQLite's log silently undid commits](bug-loss-38-lost-commits.md)
+- [LOSS-39: a restore cut short or erased a batch's sessions](bug-loss-39-restored-batches.md)
+- [LOSS-40: a deletion, or a large paste, took her typing](bug-loss-40-deleted-typing.md)
+- [LOSS-41: a takeover failed lines that had started](bug-loss-41-started-lines.md)
+- [LOSS-42: a backup gave a damaged value a new checksum](bug-loss-42-laundered-values.md)
+- [LOSS-43: backups dropped a revocation that only the inventory held](bug-loss-43-missed-revocation.md)
+- [LOSS-44: on your own PostgreSQL, one standby confirmed for two](bug-loss-44-own-standby-counted-twice.md)
+- [LOSS-45: a restore from a node's folder dropped the log that its archive lacked](bug-loss-45-nodes-own-log.md)
+- [LOSS-46: a repair deleted a damaged row before it had a copy](bug-loss-46-repair-deletes-first.md)
+- [LOSS-47: a primary handed a bad block of its log on (partly open)](bug-loss-47-bad-block-spreads.md)
+- [LOSS-48: a backup dropped the sound text of a session whose row was lost](bug-loss-48-text-of-lost-row.md)
+- [LOSS-49: a bad block of log was archived, and the status stayed clean](bug-loss-49-bad-block-archived.md)
+- [LOSS-50: the upgrade condemned a sound file that ends in NULs](bug-loss-50-upgrade-condemns-nuls.md)
+- [LOSS-51: a backup that lacked a file passed the listing](bug-loss-51-missing-bundle.md)
+- [LOSS-52: a restore from a node's folder took a bad block for the end](bug-loss-52-bad-block-in-own-log.md)
+- [WRONG-30: `restore --at` named a moment that it had not reached](bug-wrong-30-moment-not-reached.md)
+- [WRONG-31: with a trigger lost, a deleted file could be downloaded](bug-wrong-31-lost-triggers.md)
+- [WRONG-32: a write-off left an empty result file, or a file's text](bug-wrong-32-write-offs.md)
+- [WRONG-33: `store check` made a missing store and called it whole](bug-wrong-33-missing-store.md)
+- [WRONG-34: parked states came back in the wrong form](bug-wrong-34-parked-form.md)
+- [WRONG-35: a server that went wrong was never probed again](bug-wrong-35-probes.md)
+- [WRONG-36: a bad cache spread to the twin](bug-wrong-36-state-digests.md)
+- [WRONG-37: state beyond float16 was clipped and served](bug-wrong-37-clipped-state.md)
+- [WRONG-38: an adapter's EOS was banned, and its base was swapped](bug-wrong-38-eos-and-base.md)
+- [WRONG-39: after an upgrade, a roll-out seated the old folder](bug-wrong-39-former-fingerprints.md)
+- [WRONG-40: a message's text could open a turn](bug-wrong-40-forged-turns.md)
+- [WRONG-41: masking took an unlisted verb into a name](bug-wrong-41-verbs.md)
+- [WRONG-42: a stopped revision doubled text](bug-wrong-42-doubled-revision.md)
+- [WRONG-43: some made-up placeholders got no warning](bug-wrong-43-unnoticed-placeholders.md)
+- [WRONG-44: `enbanc batch` sent the wrong cells and lines](bug-wrong-44-prompt-files.md)
+- [WRONG-45: a line spanned rosters, and a restored line changed its text](bug-wrong-45-one-roster-a-line.md)
+- [WRONG-46: a cancelled request passed for a success](bug-wrong-46-failure-under-200.md)
+- [WRONG-47: two requests shared a session](bug-wrong-47-one-holder.md)
+- [WRONG-48: a saved request got 503](bug-wrong-48-refused-though-written.md)
+- [WRONG-49: the status was clean beside a dead gateway, a half-connected server or a hung twin](bug-wrong-49-expected-nodes.md)
+- [WRONG-50: the alerts disagreed with the status](bug-wrong-50-one-list.md)
+- [WRONG-51: audits made a sound firm silent](bug-wrong-51-audits.md)
+- [WRONG-52: the slower twin's answers were never compared](bug-wrong-52-late-twins.md)
+- [WRONG-53: a conversation's answer was exported as a revision](bug-wrong-53-conversation-as-revision.md)
+- [WRONG-54: an answer cut in its headers passed for an empty one](bug-wrong-54-cut-headers.md)
+- [WRONG-55: the record of a store that had lost keys was useless](bug-wrong-55-record-without-keys.md)
+- [WRONG-57: a chat's release lasted one turn](bug-wrong-57-release-in-a-chat.md)
+- [WRONG-58: a precedent's wrong states outlived the dispute](bug-wrong-58-published-states.md)
+- [WRONG-59: two more sheets sent their column of clients](bug-wrong-59-more-sheets.md)
+- [WRONG-60: states left for a twin before their probe](bug-wrong-60-idle-parcels.md)
+- [WRONG-61: a retrial clears a process that is wrong only in batches](bug-wrong-61-retrials.md)
+- [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
+- [LEAK-22: undelete and repair forgot a later Hide](bug-leak-22-hides-across-histories.md)
+- [LEAK-23: a restore forgot later Hides](bug-leak-23-forgotten-hides.md)
+- [LEAK-24: LongRoPE's cache was shared between users](bug-leak-24-longrope-cache.md)
+- [LEAK-25: `train` and `quantize` opened a guarded folder](bug-leak-25-guarded-folders.md)
+- [LEAK-26: a Hide lived only as long as the text that came with it](bug-leak-26-hides-outlive-texts.md)
+- [LEAK-27: waiting sessions ignored a later Hide or rule](bug-leak-27-waiting-sessions.md)
+- [LEAK-28: doubt counted as "not masked"](bug-leak-28-ids-and-absent-mask.md)
+- [LEAK-29: another matter's release uncovered a parent's name](bug-leak-29-releases-from-elsewhere.md)
+- [LEAK-30: sessions passed on partial copies](bug-leak-30-dropped-names.md)
+- [LEAK-31: a rule or a revocation missed its user](bug-leak-31-spellings-and-late-rules.md)
+- [LEAK-32: a release that could not be undone, and one that undid too much](bug-leak-32-hiding-again.md)
+- [LEAK-33: a reload forgot what she had approved](bug-leak-33-forgotten-approval.md)
+- [LEAK-34: deleting a matter's only draft silently ended its Hides](bug-leak-34-deleted-hides.md)
+- [LEAK-35: releasing a swallowed verb sent the client's name](bug-leak-35-released-verb.md)
+- [LEAK-36: sign-in was open by default, and to revoked users](bug-leak-36-sign-in-closed.md)
+- [LEAK-37: the front relayed to any host in the domain](bug-leak-37-front.md)
+- [LEAK-38: deleted text lingered (partly open)](bug-leak-38-deleted-text.md)
+- [LEAK-39: `--cancel` started a batch](bug-leak-39-cancel-starts.md)
+- [LEAK-40: running nodes kept a stolen authority's roots](bug-leak-40-new-authority.md)
+- [LEAK-41: "Legal & General" went out as "Legal and General"](bug-leak-41-ampersands.md)
+- [LEAK-42: a running gateway served a half-restored store](bug-leak-42-half-restored-store.md)
+- [LEAK-43: undelete from an abandoned history forgot a Hide](bug-leak-43-abandoned-history.md)
+- [LEAK-44: writing off the current roster seated a removed firm](bug-leak-44-written-off-roster.md)
+- [LEAK-45: `generate --file` sent Markdown's comments](bug-leak-45-markdown-prompt.md)
+- [LEAK-46: a waiting source or sibling ignored a Hide](bug-leak-46-waiting-sources.md)
+- [LEAK-47: a misplaced Hide in a batch was dropped](bug-leak-47-misplaced-hides.md)
+- [LEAK-48: another matter's release still uncovered a name](bug-leak-48-more-foreign-releases.md)
+- [LEAK-49: a coordinator that woke sent withdrawn prompts](bug-leak-49-stale-copy.md)
+- [LEAK-50: an unrelated deletion erased a prefill's names](bug-leak-50-a-prefills-names.md)
+- [LEAK-51: another seed for an unmasked draft ignored a later Hide](bug-leak-51-unmasked-reseed.md)
+- [LEAK-52: restoring a partial backup erased the Hides of lost drafts](bug-leak-52-hides-of-lost-drafts.md)
+- [LEAK-53: a restore forgot an old Hide with no notice](bug-leak-53-matter-in-later-drafts.md)
+- [LEAK-54: WRONG-41's fix uncovered some names](bug-leak-54-clause-subjects.md)
+- [LEAK-55: an approved contract was still called unsent, or not withdrawn](bug-leak-55-after-approval.md)
+- [LEAK-56: Discard silently ended a matter's Hides](bug-leak-56-discard.md)
+- [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
+- [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)
+- [STOP-31: a change of members stuck, and could not be called off](bug-stop-31-stuck-change.md)
+- [STOP-32: remembered members overruled the right address](bug-stop-32-remembered-members.md)
+- [STOP-33: one standby's garbled settings blocked every election](bug-stop-33-garbled-settings.md)
+- [STOP-34: the store never formed with Debian's /etc/hosts, or with a proxy set](bug-stop-34-hosts-and-proxy.md)
+- [STOP-35: a store node outlived SIGTERM (partly open)](bug-stop-35-bounded-stop.md)
+- [STOP-36: one bad row stopped everybody](bug-stop-36-one-bad-row.md)
+- [STOP-37: back ends that passed the check failed in a worker](bug-stop-37-checked-back-ends.md)
+- [STOP-38: `rosters add` seated a server that was bound to be refused](bug-stop-38-unchecked-offers.md)
+- [STOP-39: the deployed gateway could never mask](bug-stop-39-masking-model.md)
+- [STOP-40: a stall on a thin link hung a server for good](bug-stop-40-thin-link.md)
+- [STOP-41: the gate kept lawyers out of a cluster that had room](bug-stop-41-gate.md)
+- [STOP-42: held-back and paused sessions were in some sums and not in others](bug-stop-42-counting.md)
+- [STOP-43: a contract that awaited room stopped every short draft](bug-stop-43-waiting-contract.md)
+- [STOP-44: a contract was charged each time that its session was seated](bug-stop-44-charged-again.md)
+- [STOP-45: a contract's reading was thrown away](bug-stop-45-lost-reading.md)
+- [STOP-46: a balancer at a retired coordinator's address found only one coordinator](bug-stop-46-retired-address.md)
+- [STOP-47: prompts of 11,000 tokens stalled everybody](bug-stop-47-middling-prompts.md)
+- [STOP-49: a batch stood for good](bug-stop-49-standing-batches.md)
+- [STOP-50: a folder's batch could not be resumed](bug-stop-50-folder-batch.md)
+- [STOP-51: a full disk cancelled living waiters](bug-stop-51-full-disk-waiters.md)
+- [STOP-52: a gateway that reached no coordinator stayed healthy](bug-stop-52-health.md)
+- [STOP-53: a wrong date cancelled a batch](bug-stop-53-wrong-date.md)
+- [STOP-54: a failover behind one name was never followed](bug-stop-54-moved-name.md)
+- [STOP-55: a hearing about a contract stopped everybody](bug-stop-55-long-hearings.md)
+- [STOP-58: a bad label held up a batch](bug-stop-58-bad-label.md)
+- [STOP-59: a stalled disk was taken for a crash](bug-stop-59-stall-taken-for-a-crash.md)
+- [STOP-60: a batch of one-token answers ran four at a time](bug-stop-60-one-commit.md)
+- [STOP-61: her own batch made her only draft a flood](bug-stop-61-own-batch.md)
+- [STOP-62: a blank page of an index stopped every record of removals](bug-stop-62-blank-index-stops-records.md)
+- [STOP-63: in a rush, sessions under way waited for prompts that a twin had begun](bug-stop-63-take-over-in-a-rush.md)
+- [OTHER-24: the status missed a cut between the standbys](bug-other-24-cut-links.md)
+- [OTHER-25: the recommended versions gave no archive](bug-other-25-versions.md)
+- [OTHER-26: a restore from sound sources gave a damaged store](bug-other-26-lowered-revision.md)
+- [OTHER-27: the routers' loss, and PiSSA's scores](bug-other-27-model-folders.md)
+- [OTHER-28: a stale row, and words that were untrue](bug-other-28-stale-rows-and-untrue-words.md)
+- [OTHER-29: a stalled store gave a `Retry-After` of weeks](bug-other-29-retry-after.md)
+- [OTHER-30: parking left a precedent unread for good](bug-other-30-cold-precedent.md)
+- [OTHER-31: requests were doubled, and sessions ran for nobody](bug-other-31-sessions-for-nobody.md)
+- [OTHER-32: four small faults that clients met](bug-other-32-small-client-faults.md)
+- [OTHER-33: `--forget` cleared no alert, and counters fell](bug-other-33-forget-and-counters.md)
+- [OTHER-34: a test took `isolated` for its right answer](bug-other-34-lost-pages-test.md)
+- [OTHER-34 and 35: an unsteady overload test, and crash tests without admission](bug-other-34-overload-test.md)
+- [OTHER-36: the documents contradicted each other, and had lost safeguards](bug-other-36-documents.md)
+- [OTHER-37: a 500 for a huge number, and a wrong `previous_response_id`](bug-other-37-small-wrong-answers.md)
+- [OTHER-38: `undelete --expired` found nothing after a restore](bug-other-38-expiries-in-records.md)
+- [OTHER-39: a write-off did not say whose draft it deleted](bug-other-39-write-off-names-no-user.md)
+- [OTHER-40: an admin change could land with no line in the log](bug-other-40-unlogged-admin-change.md)
+- [OTHER-42: a probe runs beside a text that exceeds the budget](bug-other-42-probe-beside-a-long-text.md)
