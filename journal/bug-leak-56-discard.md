@@ -11,3 +11,5 @@
 **Tests.** `test_she_is_asked_before_discard_ends_a_matters_hides`, `test_taking_the_contract_out_ends_no_hide`.
 
 **Cost.** One more question.
+
+The script that first showed it agrees to every question, so it still sees the term sent, after she has been asked.
