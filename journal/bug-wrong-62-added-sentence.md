@@ -1,13 +1,14 @@
 # WRONG-62: a stop after an added sentence dropped others
 
-**Found by** a model that attacked WRONG-42's fix in Chromium.
+**Found by** a model that tried WRONG-42's fix in Chromium. Copy, Export and Revise lacked covenants that the models had not reached.
 
-**How it showed.** Copy, Export and Revise lacked covenants that the revision had not reached.
+**Cause.** Contracts repeat their phrases, so `reach.py` took an added sentence for a version of the next one, or of a later one.
 
-**Cause.** An added sentence that shared its wording with a later one was taken for that one's revision.
+**Fix.** A finished sentence that lacks words of its supposed original, or an inexact one that jumps a passage, is unplaced until what follows confirms it.
 
-**Fix.** Such a sentence counts as a revision only once what follows confirms it. Until then it is quoted as unplaced.
+**Test.** `test_a_stop_just_after_an_added_sentence_strikes_no_other`. Over five additions written by models, the stops that lost text fell from 388 to 105.
 
-**Test.** `test_a_stop_just_after_an_added_sentence_strikes_no_other`.
+**Cost.** A real change in the last sentence is quoted, and not applied.
 
-**Cost.** More of a stopped revision's last words are left out of the clause and quoted.
+**Open.** A stop inside an addition that is like the next sentence still reads as a change to it. An addition that mirrors the previous sentence can strike a short next one.
+`test_an_unfinished_or_mirrored_addition_strikes_nothing` shows both.

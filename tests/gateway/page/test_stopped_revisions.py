@@ -80,6 +80,17 @@ def test_a_stop_just_after_an_added_sentence_strikes_no_other(added: str) -> Non
     assert [sentence for sentence in SENTENCES if sentence not in accepted] == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-62: an addition reads like a change")
+@pytest.mark.parametrize(
+    "added",
+    [B.replace("pack", "carry")[:60], A.replace("Buyer", "Supplier").replace("Supplier", "Buyer", 1)],
+    ids=["unfinished", "mirrored"],
+)
+def test_an_unfinished_or_mirrored_addition_strikes_nothing(added: str) -> None:
+    assert B in cut_off(CLAUSE, f"{A} {added}").accepted()
+    assert H in cut_off(f"{A} {H}", f"{A} {added}").accepted()
+
+
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
     body = {"messages": msgspec.to_builtins(lay_out("revise", old, "Shorten it")), **more}
     session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]
