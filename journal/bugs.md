@@ -452,8 +452,8 @@ The README's known issues say which are still open.
 - [LEAK-52: restoring a partial backup erased the Hides of lost drafts](bug-leak-52-hides-of-lost-drafts.md)
 - [LEAK-53: a restore forgot an old Hide with no notice](bug-leak-53-matter-in-later-drafts.md)
 - [LEAK-54: WRONG-41's fix uncovered some names](bug-leak-54-clause-subjects.md)
-- [LEAK-55: an approved contract was still called unsent, or not withdrawn](bug-leak-55-after-approval.md)
-- [LEAK-56: Discard silently ended a matter's Hides](bug-leak-56-discard.md)
+- [LEAK-55: an approved contract was still called unsent, or not withdrawn](bug-leak-55-approval-outlives-form.md)
+- [LEAK-56: Discard silently ended a matter's Hides](bug-leak-56-discard-ends-hides.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)
 - [STOP-31: a change of members stuck, and could not be called off](bug-stop-31-stuck-change.md)
