@@ -22,7 +22,7 @@ from enbanc.store.postgres.servers import LOST, dial
 from enbanc.wire.identity.credentials import Role
 from tests.gateway.conftest import rig_on
 from tests.gateway.contracts import contract
-from tests.gateway.rig import Rig
+from tests.gateway.rig import Rig, until
 from tests.gateway.test_lost_rows import Read, answer, is_refusal, write
 from tests.replica.test_archive import command
 from tests.replica.test_pages import PAGE, evict, overwritten
@@ -48,6 +48,12 @@ async def rig(trio: Trio, tokenizer: Tokenizer) -> AsyncIterator[Rig]:
     await trio.drop_tables()
     async with rig_on(trio.address, tokenizer) as made:
         reporting = asyncio.create_task(report_fitness(made))
+
+        async def is_in_touch() -> bool:
+            async with made.user.request("GET", "/health") as response:
+                return response.status == 200
+
+        await until(is_in_touch)  # The store may have stalled before the first report.
         yield made
         reporting.cancel()
 
