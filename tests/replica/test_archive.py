@@ -44,7 +44,7 @@ def test_backups_go_by_age_and_by_size_but_the_last_stays(aged: int, room: int, 
     assert held.worth_keeping(HISTORY, aged * SEGMENT, 99, room) == backups[-kept:]
 
 
-@pytest.mark.parametrize("fault", [{"damaged": True}, {"began_at": 9999}])
+@pytest.mark.parametrize("fault", [{"bad_page": True}, {"spoiled": True}, {"began_at": 9999}])
 def test_an_unsound_backup_replaces_none_and_goes_unless_it_alone_spans_a_gap(fault: dict) -> None:
     backups = [backup(1), backup(4)._replace(**fault)]
     assert catalog(backups, [1, 2, 3, 4]).worth_keeping(HISTORY, 99 * SEGMENT, 99) == backups[:1]
