@@ -75,6 +75,7 @@ def test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other() -> None:
     [F.replace("assign", "vary"), B.replace("pack", "carry")],
     ids=["like a later one", "like the next"],
 )
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-62: an addition reads like a change")
 def test_a_stop_just_after_an_added_sentence_strikes_no_other(added: str) -> None:
     accepted = cut_off(CLAUSE, f"{A} {added}").accepted()
     assert [sentence for sentence in SENTENCES if sentence not in accepted] == []

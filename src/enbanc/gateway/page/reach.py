@@ -28,23 +28,10 @@ def sentence_bounds(words: Sequence[str]) -> list[int]:
 
 def last_shared_sentence(old: Sequence[str], new: Sequence[str]) -> tuple[range, range] | None:
     """The last sentence of `new` that is a version of one in `old`, as its places in `old` and in `new`."""
-    return _follow(old, new)[0]
-
-
-def confirmed(old: Sequence[str], new: Sequence[str]) -> int:
-    """How many words of `new` come before a sentence that may as well be an addition as a version.
-
-    Only what follows such a sentence shows that it took the place of one in `old`.
-    """
-    return _follow(old, new)[1]
-
-
-def _follow(old: Sequence[str], new: Sequence[str]) -> tuple[tuple[range, range] | None, int]:
     earlier, finished = _sentences(old), sentence_bounds(new)[-1]
     traits = [_traits(old, sentence) for sentence in earlier]
     sight = 1 + _MOST_STEPS // (1 + len(new))
     found, due, used = None, 0, set[int]()
-    sure, at_stake = len(new), range(0)
     for sentence in _sentences(new) if earlier else ():
         is_whole = sentence.stop <= finished
         own = _traits(new, sentence if is_whole else sentence[:-1] or sentence)  # Its last word may be cut.
@@ -60,13 +47,9 @@ def _follow(old: Sequence[str], new: Sequence[str]) -> tuple[tuple[range, range]
             is_telling = len(sentence) > min(_TELLING, passed)
             is_version = likeness[best] >= _BEGINS_ANOTHER and best not in used and is_telling
         if is_version:
-            if is_whole or all(likeness.get(at, 0) < likeness[best] for at in at_stake):
-                lacks_words = is_whole and any(isinstance(each, str) for each in traits[best] - own)
-                in_doubt = lacks_words or (best > due and likeness[best] < 1)
-                sure, at_stake = (sentence.start, range(due, best + 1)) if in_doubt else (len(new), range(0))
             found, due = (earlier[best], sentence), best + 1
             used.add(best)
-    return found, sure
+    return found
 
 
 def _sentences(words: Sequence[str]) -> list[range]:

@@ -9,7 +9,7 @@ import msgspec
 
 from enbanc.domain.layouts import is_revision
 from enbanc.domain.session import Session
-from enbanc.gateway.page.reach import confirmed, last_shared_sentence, sentence_bounds
+from enbanc.gateway.page.reach import last_shared_sentence, sentence_bounds
 
 _WORDS = re.compile(r"\s*(?:\w+|[^\w\s])|\s+")
 """Each has the space before it, so that a change does not leave stray spaces unchanged inside it."""
@@ -91,7 +91,7 @@ def _changes(old: list[str], new: list[str]) -> list[Piece]:
 
 
 def _broken_off(old: list[str], new: list[str]) -> Redline:
-    old_at, new_at = _joint(old, new[: confirmed(old, new)])
+    old_at, new_at = _joint(old, new)
     parts = _changes(old[:old_at], new[:new_at])
     unreached, last = "".join(old[old_at:]), "".join(new[new_at:])
     if unreached.startswith(last):
