@@ -6,7 +6,7 @@
 
 **Fix.** `cli/prompt_sheets.py` picks, among parsed records, the one with most known titles. A tie, a sentence, or rows that do not fit are refused. A `.txt` file with a header is a sheet. Documents are split at their own lines, and tabs or a table need `--split`. `--instruct` asks `/v1/me` first.
 
-Of 90 generated variants of two sheets, one was misread: a single column inside a Markdown fence sends the closing fence as a prompt.
+Of 90 generated variants of two sheets, one was misread: see [WRONG-64](bug-wrong-64-markdown-fence.md).
 
 **Tests.** `tests/client/test_prompt_files.py`, `test_instructions_need_a_chat_template`.
 

@@ -25,6 +25,11 @@ ROWS = f'id,prompt,matter\r\n1,{FIRST},Loft\r\n2,"{SECOND}",Loft\r\n'
         ("a.csv", f',,\n,Prompts,\n,{FIRST},\n,"{SECOND}",\n'),
         ("a.txt", f'Leases\t\t\r\nid\tprompt\tmatter\r\n1\t{FIRST}\tLoft\r\n2\t"{SECOND}"\tLoft\r\n'),
         ("a.txt", f"Prompts\n{FIRST}\n{SECOND}\n"),
+        ("a.csv", f"```csv\nprompt\n{FIRST}\n{SECOND}\n```\n"),
+        ("a.csv", f"Here they are:\r\n\r\n~~~\r\n{ROWS}~~~\r\n\r\n"),
+        ("a.csv", f'```\nprompt,id\n{FIRST},1\n"{SECOND}",2\n```,\n'),
+        ("a.txt", f"```text\n{FIRST}\n{SECOND}\n```"),
+        ("a.txt", f"\n```\n{FIRST}\n\n{SECOND}\n```\n"),
     ],
 )
 def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: str) -> None:
@@ -52,6 +57,9 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
             ),
             id="second table",
         ),
+        ("a.csv", "```\nprompt\nThe Buyer shall\n```\nAsk Ada Quill for more.\n", "line 4: a Markdown fence"),
+        ("a.txt", "For Ada Quill:\n```\nThe Buyer shall\n```\n", "prompt 2 has a Markdown fence"),
+        ("a.md", "```csv\nclient,prompt\n\nAda Quill,The Buyer shall\n```\n", "has a header row"),
         ("a.txt", "Ada Quill\tThe Buyer shall\n", "has tabs"),
         ("a.md", "| client | prompt |\n| - | - |\n| Ada Quill | The Buyer shall |\n", "has a table"),
         ("a.md", "Write to ada@example.org\nor to the office,\nand\n", "3 prompts, one a line, or 1"),
@@ -80,3 +88,11 @@ def test_one_prompt_in_markdown_loses_what_its_reader_does_not_see(tmp_path: Pat
         "---\nclient: Quill\n---\nThe Buyer shall ~~not~~ pay<!-- 900 -->\n"
     )
     assert generate._read(None, path) == "The Buyer shall pay"
+
+
+def test_a_prompt_may_hold_a_whole_fenced_block(tmp_path: Path) -> None:
+    text = "```\nRent: 100\n```"
+    assert [each.text for each in read(tmp_path / "a.csv", f'prompt\n"{text}"\n')] == [text]
+    assert [each.text for each in read(tmp_path / "a.txt", f"{text}\n\n{text}", Split.PARAGRAPHS)] == [
+        text
+    ] * 2

@@ -1,12 +1,13 @@
 """The prompts of a batch, as people keep them: a spreadsheet, a document, or a folder of documents."""
 
+import contextlib
 import re
 from collections.abc import Callable, Collection, Iterator
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.cli.prompt_sheets import Header, header_of, rows_under
+from enbanc.cli.prompt_sheets import FENCE, Header, header_of, rows_under
 from enbanc.cli.sheets import SheetError
 from enbanc.client import prompts
 from enbanc.errors import Explained
@@ -85,8 +86,17 @@ def _plain(path: Path, split: Split | None, note: Note) -> list[NamedPrompt]:
         raise PromptFileError(f'{path} has no header row; it needs one with a column "prompt"')
     if not split and _TAB.search(text):
         raise _may_have_columns(path, "tabs")
-    lines, paragraphs = _parts((text := prompts.tidy(text)).split("\n")), _parts(_BLANK_LINES.split(text))
+    text = _unfenced(prompts.tidy(text))
+    lines, paragraphs = _parts(text.split("\n")), _parts(_BLANK_LINES.split(text))
     return _numbered(path, lines, paragraphs, split or (Split.LINES if len(paragraphs) == 1 else None))
+
+
+def _unfenced(text: str) -> str:
+    """Without a fence that is around all of it."""
+    match [part.strip() for part in FENCE.split(text)]:
+        case ["", inside, ""]:
+            return inside
+    return text
 
 
 def _formatted(path: Path, split: Split | None, note: Note) -> list[NamedPrompt]:
@@ -96,6 +106,9 @@ def _formatted(path: Path, split: Split | None, note: Note) -> list[NamedPrompt]
     text, remarks = read_document(path, own_lines=True)
     if not split and Remark.TABLE.value in remarks:
         raise _may_have_columns(path, "a table")
+    with contextlib.suppress(SheetError):  # Headings may look like several headers.
+        if not split and (header := header_of(text)) and len(header.titles) > 1:
+            raise _may_have_columns(path, "a header row")
     return _numbered(path, _parts(text.split("\n")), _parts(_BLANK_LINES.split(as_seen(path, note))), split)
 
 
@@ -117,6 +130,11 @@ def _numbered(path: Path, lines: list[str], paragraphs: list[str], split: Split 
             "say which with --split lines or --split paragraphs"
         )
     texts = paragraphs if split is Split.PARAGRAPHS else lines
+    for number, text in enumerate(texts, 1):
+        if len(FENCE.findall(text)) % 2:
+            raise PromptFileError(
+                f"{path}: prompt {number} has a Markdown fence; delete it, and any text that is no prompt"
+            )
     return [NamedPrompt(str(number), text) for number, text in enumerate(texts, 1)]
 
 

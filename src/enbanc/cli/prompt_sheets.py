@@ -10,6 +10,9 @@ from typing import NamedTuple
 from enbanc.cli.sheets import SheetError
 from enbanc.client import prompts
 
+FENCE = re.compile(r"^[ \t]*(?:`{3,}|~~~)[ \t]*[\w+-]*[ \t]*$", re.MULTILINE)
+"""A line that opens or closes a block of Markdown, as around a list that was copied from a chat."""
+
 _ONE_COLUMN = "\x1f"
 _DELIMITERS = _ONE_COLUMN + ",;\t|"
 _COLUMNS = {"prompt": "prompt", "prompts": "prompt", "id": "id", "custom_id": "id", "matter": "matter"}
@@ -66,9 +69,14 @@ def header_of(text: str) -> Header | None:
 
 def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]]:
     """Each row's line, and its cells by their columns' meanings."""
-    titled = [at for at, title in enumerate(header.titles) if title]
+    titled, fence = [at for at, title in enumerate(header.titles) if title], 0
     for line, cells, source in _records(text, header.delimiter, header.line, strict=True):
         if not any(cells) or cells == header.titles:
+            continue
+        if fence:
+            raise SheetError(f"line {fence}: a Markdown fence; delete it, and any text that is no prompt")
+        if FENCE.fullmatch("".join(cells)):
+            fence = line
             continue
         if "prompt" in header._replace(titles=cells).columns:
             raise SheetError(f"line {line} is another header; give each table a file of its own")
