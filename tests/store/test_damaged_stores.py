@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
 import sqlite3
+import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -274,3 +277,19 @@ async def test_a_bit_that_flips_in_a_label_is_seen(tmp_path: Path) -> None:
     content = await asyncio.to_thread(path.read_bytes)
     await asyncio.to_thread(path.write_bytes, content.replace(b"firm-00", b"firm-01", 1))
     assert await repair.check(path)
+
+
+@pytest.mark.parametrize("address", ["sqlite"], indirect=True)
+async def test_a_restore_names_what_its_backup_lacks(store: Store, address: str, tmp_path: Path) -> None:
+    await furnish(store, 1)
+    for table in (tables := {"pages", "precedents", "scopes"}):
+        await lose(store, address, table)
+    with pytest.raises(Damaged):
+        await backups.back_up(address, partial := tmp_path / "partial")
+    command = ["restore", str(partial), "--store", new := str(tmp_path / "new.db"), "--revive-deleted"]
+    done = await asyncio.to_thread(
+        subprocess.run, [sys.executable, "-m", "enbanc", "store", *command], capture_output=True, text=True
+    )
+    assert tables == {loss.kind for loss in await repair.check(new)}
+    assert re.findall("Lost: (.*)", done.stdout) == list(map(str, await repair.check(new)))
+    assert done.returncode == 1

@@ -174,6 +174,9 @@ def restore(
         )
     for name in done.unsealed:
         typer.echo(f"{name} is from before 0.3.0 and has no digest, so only its structure could be checked.")
+    if done.lacking:
+        advice = "Before you start its nodes, run `enbanc store repair` with earlier backups."
+        _conclude(done.lacking, f"The restore has ended, but its source was damaged. {advice}")
 
 
 app.command()(undelete)

@@ -150,6 +150,8 @@ def _restore(home: Home, archive: str, store: str) -> None:
 
     done = asyncio.run(restore())
     print(f"Restored {done.sessions:,} sessions as of {when(done.taken_at)}.", file=sys.stderr)
+    for loss in done.lacking:
+        print(f"Lost: {loss}", file=sys.stderr)
 
 
 def _addresses(home: Home, names: Sequence[str], ports: Ports, options: Options) -> dict[str, Address]:

@@ -9,7 +9,7 @@ import secrets
 import sqlite3
 import tempfile
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -34,6 +34,7 @@ from enbanc.store.backup.stamps import (
     MOVING,
     REMOVALS,
     TAKEN_AT,
+    UNREAD,
     Fork,
     Stamp,
     document,
@@ -75,6 +76,8 @@ class Restored(NamedTuple):
     """The backups that are too old to have a digest."""
     period_in_doubt: bool
     """The two states had different retention periods in no known order, and the longer was kept."""
+    lacking: list[Loss]
+    """What its sources had lost, and it therefore lacks."""
 
 
 class Source(NamedTuple):
@@ -84,8 +87,8 @@ class Source(NamedTuple):
     sealed: bool
     version: int = len(MIGRATIONS)
     """Of its schema, before it was migrated."""
-    partial: bool = False
-    """It is a migrated copy, from which rows that could not be read are missing."""
+    unread: frozenset[str] = frozenset()
+    """The tables that lack rows which could not be read, when it was backed up or migrated."""
 
     @property
     def converted(self) -> bool:
@@ -127,9 +130,7 @@ async def _back_up(address: str, file: Path, kind: bytes, progress: Progress) ->
         async with closing(connect(draft)) as target:
             await migrate(target, migrations)
             stamp, damaged = await _take(address, target, migrations, kind, progress)
-            lacking = await _lacking(target, kind) or [
-                Loss("database", f"table {x}") for x in sorted(damaged)
-            ]
+            lacking = await _lacking(target, kind) or _parts_of(damaged)
         await asyncio.to_thread(seal.seal, draft)
         async with sole_replacer(file):
             if lacking:
@@ -153,6 +154,10 @@ async def _lacking(draft: Database, kind: bytes) -> list[Loss]:
         return [Loss(*row) async for rows in lost_entries(draft, "kind, id") for row in rows]
     async with migrated(draft) as current:
         return await checking.losses(cast(Database, current.database))
+
+
+def _parts_of(tables: Iterable[str]) -> list[Loss]:
+    return [Loss("database", f"table {x}") for x in sorted(tables)]
 
 
 def _beside(file: Path, stamp: Stamp) -> Path:
@@ -204,6 +209,8 @@ async def _take(
     registry = Registry(target)
     await registry.put(TAKEN_AT, str(taken_at).encode())
     await registry.put(COUNTS, msgspec.json.encode(stamp.counts))
+    if damaged:
+        await registry.put(UNREAD, " ".join(sorted(damaged)).encode())
     await registry.put(CLOSED, kind)
     return stamp, damaged
 
@@ -239,7 +246,7 @@ async def restore_from(
         is_record, lost_precedents = later.stamp.closed == REMOVALS, 0
         target = await stack.enter_async_context(filling(address))
         await target.claim(MIGRATIONS)
-        await copying.copy_all(backup.database, target, tables, progress)
+        unread = await copying.copy_all(backup.database, target, tables, progress)
         await refer_all_again(target)
         if removals:
             await copying.note_completions(later.database, target, tables)
@@ -276,6 +283,7 @@ async def restore_from(
             "SELECT id FROM rosters WHERE retired_at IS NOT NULL AND id IN (SELECT roster FROM live)"
         )
         taken_at = backup.stamp.taken_at
+        lacking = await checking.losses(target.database) or _parts_of(unread | backup.unread | later.unread)
         await target.complete(
             [*later.stamp.lineage, Fork(taken_at, backup.stamp.counts, converted=backup.converted)]
         )
@@ -294,6 +302,7 @@ async def restore_from(
             if name and source.stamp.closed in (FULL, REMOVALS) and not source.sealed
         ],
         in_doubt,
+        lacking,
     )
 
 
@@ -318,10 +327,7 @@ async def move(origin: str, address: str, *, progress: Progress = unwatched) -> 
         await _name_installation(origin, stamp, migrations)
         await fence.close(path, move_id)
         async with checked(origin) as closed:
-            if (
-                await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress)
-                or closed.partial
-            ):
+            if await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress) or closed.unread:
                 raise Damaged(f"{origin} is damaged, and was not moved: run `enbanc store check`")
         await refer_all_again(target)
         await Scopes(target).erase_orphans()
@@ -449,12 +455,14 @@ async def migrated(database: Reader) -> AsyncIterator[Source]:
     """One with an older schema is copied, and the copy migrated."""
     async with contextlib.AsyncExitStack() as stack:
         migrations, stamp = await _migrations_of(database), await stamp_of(database)
+        noted = await document(database, UNREAD) if stamp.closed in (FULL, REMOVALS) else None
+        unread = frozenset((noted or b"").decode().split())
         if len(migrations) < len(MIGRATIONS):
             draft = stack.enter_context(draft_beside(Path(tempfile.gettempdir(), "enbanc")))
             copy = await stack.enter_async_context(closing(connect(draft)))
             await migrate(copy, migrations)
             damaged = await copying.copy_all(database, copy, layout(migrations), unwatched)
             await migrate(copy, MIGRATIONS)
-            yield Source(copy, stamp, False, len(migrations), partial=bool(damaged))
+            yield Source(copy, stamp, False, len(migrations), unread | damaged)
         else:
-            yield Source(database, stamp, sealed=False)
+            yield Source(database, stamp, sealed=False, unread=unread)

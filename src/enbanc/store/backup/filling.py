@@ -42,7 +42,7 @@ class Filling:
     """A `Database` that takes writes only until a later run of the command has taken the store over."""
 
     def __init__(self, database: Database, address: str) -> None:
-        self._database, self._address = database, shown(address)
+        self.database, self._address = database, shown(address)
         self._mark = self._lineage = b""
 
     async def claim(self, migrations: Sequence[Migration], move: bytes | None = None) -> None:
@@ -51,20 +51,20 @@ class Filling:
         vacant = Statement(_VACANT, (FILLING,), guard=True)
         await self.require_vacant()
         await self._require_unserved()
-        await migrate(self._database, migrations)
+        await migrate(self.database, migrations)
         mark = Statement(_PUT, (CLOSED, self._mark))
-        if not await self._database.transact(vacant, mark, lock=fence.FILLING_LOCK):
+        if not await self.database.transact(vacant, mark, lock=fence.FILLING_LOCK):
             raise self._occupied()
         await copying.clear(self, layout(migrations))
 
     async def require_vacant(self) -> None:
-        tables = await table_names(self._database) - {"migrations"}
+        tables = await table_names(self.database) - {"migrations"}
         if tables and not ("documents" in tables and await self.read(_VACANT, FILLING)):
             raise self._occupied()
 
     async def _require_unserved(self) -> None:
         """A node reads the mark only as it opens the store, so one that has it open would serve it."""
-        tables = sorted(await table_names(self._database) & {"gateways", "coordinators"})
+        tables = sorted(await table_names(self.database) & {"gateways", "coordinators"})
         sql = " UNION ALL ".join(f"SELECT name, beats FROM {table}" for table in tables)
         if sql and (before := {*map(tuple, await self.read(sql))}):
             await asyncio.sleep(_SILENCE_S)
@@ -94,7 +94,7 @@ class Filling:
 
     async def open(self) -> None:
         """It may find its work done, by a repeat of the same write or by a node."""
-        await fence.open_filled(self._database, self._mark)
+        await fence.open_filled(self.database, self._mark)
         if await why_closed(self) or await document(self, LINEAGE) != self._lineage:
             raise self._taken_over()
 
@@ -102,13 +102,13 @@ class Filling:
         return StoreError(f"a later restore or move has taken {self._address} over, so this one has stopped")
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
-        return await self._database.read(sql, *arguments, batch=batch)
+        return await self.database.read(sql, *arguments, batch=batch)
 
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
-        return await self._database.peek(sql, *arguments, batch=batch)
+        return await self.database.peek(sql, *arguments, batch=batch)
 
     async def read_urgently(self, sql: str) -> Sequence[Row]:
-        return await self._database.read_urgently(sql)
+        return await self.database.read_urgently(sql)
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
@@ -121,20 +121,20 @@ class Filling:
         ours = Statement(
             "SELECT 1 FROM documents WHERE name = $1 AND content = $2", (CLOSED, self._mark), guard=True
         )
-        if results := await self._database.transact(
+        if results := await self.database.transact(
             ours, *statements, lock=fence.FILLING_LOCK, repeatable=repeatable
         ):
             return results[1:]
         raise self._taken_over()
 
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
-        await self._database.define(statements, patience_s=patience_s)
+        await self.database.define(statements, patience_s=patience_s)
 
     async def reindex(self, table: str) -> None:
-        await self._database.reindex(table)
+        await self.database.reindex(table)
 
     async def close(self) -> None:
-        await self._database.close()
+        await self.database.close()
 
 
 @contextlib.asynccontextmanager

@@ -29,6 +29,8 @@ WHOLE = "whole"
 """In a move's target: the mark of the run that has filled it, a NUL, and the old file's path."""
 DAMAGE = "damage"
 """What the store was last found to have lost, a line for each."""
+UNREAD = DAMAGE
+"""In a backup, the same document names the tables of which rows could not be read."""
 OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE, DAMAGE)
 """The documents that describe one database, and are never copied to another."""
 
