@@ -248,10 +248,9 @@ async def test_a_restored_batch_goes_on_and_later_removals_are_repeated(
         assert await new.content(later) == line("c")
         assert (await new.ended(cancelled, writing=False)).status == "cancelled"
         records = await new.records((await new.ended(going)).output_file_id)
-        era = await rig.store.batches.era()  # The first two had started at the backup.
-        assert [each["response"]["body"].get("id") for each in records] == right[:2] + [
-            x + era for x in right[2:]
-        ]
+        ids = [each["response"]["body"].get("id") for each in records]
+        assert ids[:2] == right[:2]  # They had started at the backup.
+        assert [x[:40] for x in ids] == [x[:40] for x in right] and not {*ids[2:]} & {*right}
         await new.api.files.delete(going.input_file_id)
         await erased(rig.store, "ibises 0")
 
@@ -314,3 +313,12 @@ async def test_a_start_that_a_cancellation_overtakes_saves_nothing(
     cancelled.set()
     assert await desk.failures(await desk.ended(batch, writing=False)) == [("a", "batch_cancelled")]
     assert not (await desk.user.get("/v1/sessions"))["data"]
+
+
+async def test_a_lines_answer_that_comes_back_with_its_id_is_masked_as_the_line_was(desk: Desk) -> None:
+    batch = await desk.run([line("a", RESPONSES, input="The heron", mask={"hide": ["heron"]})], RESPONSES)
+    [record] = await desk.records(batch.output_file_id)
+    asked = [*record["response"]["body"]["output"], {"role": "user", "content": "And the heron"}]
+    made = await desk.api.responses.create(model="enbanc", input=asked, background=True)
+    session = await desk.rig.store.sessions.get(made.id)
+    assert "heron" not in desk.rig.puppet.tokenizer.decode(session.prompt)

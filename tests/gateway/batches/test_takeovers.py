@@ -2,19 +2,22 @@
 
 import asyncio
 import itertools
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from enbanc.domain.session import Session
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.batches import run
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking.detector import Detector
 from enbanc.store.backup import backups
-from enbanc.store.integrity import checking
-from enbanc.store.tables import accounts
+from enbanc.store.integrity import checking, repair
+from enbanc.store.tables import accounts, batch_ids
 from enbanc.store.tables.batches import Batches
 from enbanc.store.tables.sessions import Sessions
 from enbanc.wire.feeds import Feeds
@@ -71,7 +74,7 @@ async def test_a_gateway_may_stop_at_any_write_though_the_roster_changes_and_the
         return stopped.is_set()
 
     await until(has_stopped)
-    begun = {int(name[-8:-3]) for (name,) in await store.database.read("SELECT id FROM sessions")}
+    begun = {batch_ids.place_of(name) for (name,) in await store.database.read("SELECT id FROM sessions")}
     await desk.rig._gateways[-1].aclose()
     resumed.set()
     await replace_roster(desk.rig)
@@ -123,9 +126,13 @@ async def test_one_write_keeps_each_prompts_names_and_stores_a_long_prompt_once(
     assert not await checking.losses(store.database)
 
 
-async def test_lines_that_an_earlier_version_started_go_on(desk: Desk) -> None:
-    batch, database = await desk.submit([line("a"), line("b", n=3)]), desk.rig.store.database
-    sessions = await desk.open_sessions(4)
+async def test_lines_that_an_earlier_version_started_go_on(
+    desk: Desk, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as earlier:
+        earlier.setattr(batch_ids, "new_attempt", str)
+        batch, database = await desk.submit([line("a"), line("b", n=3)]), desk.rig.store.database
+        sessions = await desk.open_sessions(4)
     settings = (await desk.rig.store.sessions.get(sessions[-1])).settings
     await desk.rig._gateways[-1].aclose()
     await database.write("DELETE FROM batch_results")
@@ -134,8 +141,9 @@ async def test_lines_that_an_earlier_version_started_go_on(desk: Desk) -> None:
         await database.write(f"DELETE FROM {table} WHERE id = $1", sessions[-1])
     await desk.rig.only_gateway()
     desk = Desk(desk.rig)
-    assert await desk.open_sessions(4) == sessions
-    assert (await desk.rig.store.sessions.get(sessions[-1])).settings == settings
+    *kept, last = await desk.open_sessions(4)
+    assert [*kept, last[:40]] == sessions and last not in sessions
+    assert (await desk.rig.store.sessions.get(last)).settings == settings
     assert (await desk.ended(batch)).request_counts.completed == 2
 
 
@@ -176,7 +184,7 @@ async def test_a_line_that_cannot_be_masked_holds_up_only_those_that_rely_on_it(
     Detector.terms.side_effect = ApiError(503, "masking_unavailable", "no model")
     lines = line("masked", mask=True, matter="Loft"), line("plain"), line("after", matter="Loft")
     batch = await desk.submit(lines)
-    assert [name[-8:-3] for name in await desk.open_sessions(1)] == ["00002"]
+    assert [batch_ids.place_of(name) for name in await desk.open_sessions(1)] == [2]
     assert (await obstacles(desk, batch, "masking_unavailable")).line == 1
     Detector.terms.side_effect = lambda *_: {"Tenant": "Party"}
     records = await desk.records((await desk.ended(batch)).output_file_id)
@@ -239,3 +247,38 @@ async def test_a_wrong_date_does_not_stop_a_batch_but_its_keys_end_does(
     assert (await desk.api.batches.retrieve(batch.id)).status == "in_progress"
     await store.uptime.advance(12 * 60)
     assert await desk.failures(await desk.ended(batch, writing=False)) == [("a", "invalid_api_key")]
+
+
+@pytest.mark.usefixtures("two_wait")
+async def test_a_store_that_has_silently_gone_back_gives_no_id_again(
+    desk: Desk, address: str, tmp_path: Path, tokenizer: Tokenizer
+) -> None:
+    """As one does that the database's own tools have restored, or that goes on from old disks."""
+    batch = await desk.submit([line("a"), line("b"), line("c")])
+    await desk.open_sessions(2)
+    with closing(sqlite3.connect(address)) as now, closing(sqlite3.connect(tmp_path / "earlier.db")) as copy:
+        now.backup(copy)
+
+    async def last_session(desk: Desk) -> Session:
+        *_, last = await desk.records((await desk.ended(batch)).output_file_id)
+        return await desk.rig.store.sessions.get(last["response"]["body"]["id"])
+
+    lost = await last_session(desk)
+    async with rig_on(tmp_path / "earlier.db", tokenizer) as rig:
+        await replace_roster(rig)
+        again = await last_session(new := Desk(rig, Client(rig.http, rig.url, desk.user.key)))
+        assert again.roster != lost.roster and again.settings == lost.settings
+        await new.user.get(f"/v1/sessions/{lost.id}", 404)
+
+
+@on_both_databases
+async def test_a_line_whose_row_was_given_up_keeps_its_sessions(desk: Desk, address: str) -> None:
+    batch = await desk.submit([line("a", n=2), line("b", n=2)])
+    sessions = await desk.open_sessions(4)
+    await desk.rig._gateways[-1].aclose()
+    await lose(desk.rig.store, address, "batch_results")
+    await repair.write_off(address)
+    await desk.rig.only_gateway()
+    desk = Desk(desk.rig)
+    records = await desk.records((await desk.ended(batch)).output_file_id)
+    assert [x["session"] for each in records for x in each["response"]["body"]["choices"]] == sessions

@@ -156,12 +156,12 @@ class Line:
 
 
 def _repeatable(asked: list[SessionRequest], asker: Asker, batch: BatchRecord) -> list[SessionRequest]:
-    """Its seeds and date follow from its batch, as its ids do, since a restore may run a line again."""
+    """Its seeds and date follow from its batch, since a restore may run a line again."""
     line, date = asker.line, datetime.datetime.fromtimestamp(batch.created_at, datetime.UTC).date()
     assert line
 
     def settled(choice: int, request: SessionRequest) -> SessionRequest:
-        drawn = int.from_bytes(hashlib.sha256(f"{asker.key_id} {line.session(choice)}".encode()).digest())
+        drawn = int.from_bytes(hashlib.sha256(f"{asker.key_id} {line.stem(choice)}".encode()).digest())
         seed = drawn % (MAX_SEED + 1) if request.seed is None else request.seed
         return msgspec.structs.replace(dated(request, date), seed=seed)
 

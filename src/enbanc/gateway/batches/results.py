@@ -40,7 +40,7 @@ def id_prefix(batch: BatchRecord) -> str:
 
 def sessions_of(batch: BatchRecord, result: LineResult) -> list[str]:
     prefix = id_prefix(batch)
-    return [prefix + batch_ids.session(batch.id, result.place, n, result.era) for n in range(result.choices)]
+    return [prefix + result.session(batch.id, n) for n in range(result.choices)]
 
 
 def stopped(reason: StopReason) -> ApiError:

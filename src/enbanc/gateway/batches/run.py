@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import hashlib
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -63,7 +63,6 @@ class Run:
         self._unmaskable: Obstacle | None = None
         """Set once this gateway could not mask a line. It leaves all such lines to the next run."""
         self._left_hides = False
-        self._era = ""
         self._unsaved_hides: dict[str, LineResult] = {}
         """The first line with each `LineResult.unsaved_hides`."""
 
@@ -101,7 +100,7 @@ class Run:
         )
 
     async def _work(self) -> None:
-        self._progress, self._era = await self._recount(), await self._store.batches.era()
+        self._progress = await self._recount()
         self._ahead = await self._next_line()
         while self._ahead or self._wave or self._open:
             await self._settle()
@@ -231,15 +230,22 @@ class Run:
     async def _saved_choices(self, wave: list[Line]) -> Counter[int]:
         """By place. A line has sessions and no row if version 0.4.0 started it, or its row was given up.
 
-        It then takes their era, and otherwise the present one.
+        It then takes their attempt, and otherwise a new one.
         """
+        if not (places := [line.result.place for line in wave]):
+            return Counter()
+        batch, attempts = self._batch, defaultdict[int, list[str]](list)
+        async for name in self._store.batches.sessions(
+            batch.id, results.id_prefix(batch), min(places), max(places)
+        ):
+            attempts[batch_ids.place_of(name)].append(batch_ids.attempt_of(name))
         saved = Counter[int]()
-        for era in dict.fromkeys(("", self._era)):
-            sound = [line for line in wave if not (line.result.failure or saved[line.result.place])]
-            for line in sound:
-                line.result = replace(line.result, era=era)
-            if ids := [name for line in sound for name in results.sessions_of(self._batch, line.result)]:
-                saved.update(map(batch_ids.place_of, await self._store.history.progress(ids)))
+        for line in wave:
+            if not line.result.failure:
+                its = attempts[line.result.place]
+                attempt = max(its, default="") or batch_ids.new_attempt()
+                line.result = replace(line.result, attempt=attempt, bare=its.count(""))
+                saved[line.result.place] = len(its)
         return saved
 
     async def _start(self, user: User, wave: list[Line], saved: Counter[int]) -> list[Line]:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from enbanc.store.database import Migration
 from enbanc.store.migrations import (
-    batch_eras,
+    batch_attempts,
     batches,
     checksums,
     choices,
@@ -56,7 +56,7 @@ MIGRATIONS: Sequence[Migration] = (
         # A part that adds a table or changes a trigger goes after this one.
         *stored_checksums.STEPS,
         *restoring.STEPS,
-        *batch_eras.STEPS,
+        *batch_attempts.STEPS,
         *live_firm.STEPS,
     ),
     # The next one goes above this line.

@@ -5,11 +5,11 @@
     batch            batch_F B           B: 12 hex digits
     result           batch_F B L
     result file      file-F B-output, file-F B-errors
-    session          F B L C E           C: the choice, 3 digits. A response's has `resp_` before it
+    session          F B L C A           C: the choice, 3 digits. A response's has `resp_` before it
 
 So a session's tombstone alone says which line to erase, even in a backup that is older than the batch.
-E, the era, is empty until the store is restored or moved, and then 8 new hex digits each time. A line
-that runs again after a restore may meet another roster or other Hides, so it must not get the same ids.
+A, the attempt, is 12 random hex digits, which version 0.4.0 did not add. A store that has gone back, even
+unawares, runs a line again. That may meet another roster or other Hides, so it must not get the same ids.
 """
 
 import secrets
@@ -63,12 +63,20 @@ def source_of(file: str) -> tuple[str, bool] | None:
     return (f"batch_{digits}", kind == "errors") if kind else None
 
 
-def session(batch: str, place: int, choice: int, era: str = "") -> str:
-    return f"{batch.removeprefix('batch_')}{place:05}{choice:03}{era}"
+def new_attempt() -> str:
+    return secrets.token_hex(6)
+
+
+def session(batch: str, place: int, choice: int, attempt: str = "") -> str:
+    return f"{batch.removeprefix('batch_')}{place:05}{choice:03}{attempt}"
 
 
 def place_of(session: str) -> int:
     return int(session.rpartition("_")[2][32:37])
+
+
+def attempt_of(session: str) -> str:
+    return session.rpartition("_")[2][40:]
 
 
 async def read_range(database: Reader, table: str, columns: str, ids: Range, limit: int) -> list[Row]:

@@ -1,13 +1,11 @@
 """Batches, and a row for each line that has started or failed. It names sessions, and has no text."""
 
-import hashlib
 import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 
-from enbanc.store.backup.stamps import LINEAGE, document
 from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, Row, Statement, same
 from enbanc.store.integrity.inventory import lost_row, read_whole, unseen
@@ -57,8 +55,13 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """If it failed with Hides that could not be kept, the key of their matter, or "" if that is unknown."""
     open: bool = False
     """Whether it only says that the line has started."""
-    era: str = ""
-    """In which it started. It ends its sessions' ids."""
+    attempt: str = ""
+    """It ends its sessions' ids."""
+    bare: int = 0
+    """How many of the first have ids without it, since version 0.4.0 saved them."""
+
+    def session(self, batch: str, choice: int) -> str:
+        return batch_ids.session(batch, self.place, choice, "" if choice < self.bare else self.attempt)
 
 
 class Obstacle(NamedTuple):
@@ -121,7 +124,11 @@ class BatchLine(NamedTuple):
     """How many of its choices exist already. Version 0.4.0 saved them one by one."""
 
     def session(self, choice: int) -> str:
-        return batch_ids.session(self.batch, self.result.place, self.saved + choice, self.result.era)
+        return self.result.session(self.batch, self.saved + choice)
+
+    def stem(self, choice: int) -> str:
+        """The part of a session's id that is the same in every attempt."""
+        return batch_ids.session(self.batch, self.result.place, self.saved + choice)
 
     @property
     def guard(self) -> Statement:
@@ -214,9 +221,15 @@ class Batches:
             statements += [files.adding(record), Statement(_ERASE_IF_DELETED, (file,))] * bool(count)
         await self._database.transact(*statements)
 
-    async def era(self) -> str:
-        lineage = await document(self._database, LINEAGE)
-        return hashlib.sha256(lineage).hexdigest()[:8] if lineage else ""
+    async def sessions(self, batch: str, prefix: str, first: int, last: int) -> AsyncIterator[str]:
+        """The ids of those of the lines between these places, in order."""
+        after, end = (prefix + batch_ids.session(batch, place, 999) for place in (first - 1, last))
+        while rows := await batch_ids.read_range(
+            self._database, "sessions", "number", (after, end), _RESULTS_AT_ONCE
+        ):
+            after = rows[-1][0]
+            for name, _ in rows:
+                yield name
 
     async def record(self, batch: str, results: Sequence[LineResult]) -> None:
         """For lines that have no row. One that has started meanwhile stays so."""
