@@ -419,6 +419,8 @@ The README's known issues say which are still open.
 - [WRONG-60: states left for a twin before their probe](bug-wrong-60-idle-parcels.md)
 - [WRONG-61: a retrial clears a process that is wrong only in batches](bug-wrong-61-retrials.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
+- [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
+- [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [LEAK-22: undelete and repair forgot a later Hide](bug-leak-22-hides-across-histories.md)
 - [LEAK-23: a restore forgot later Hides](bug-leak-23-forgotten-hides.md)
 - [LEAK-24: LongRoPE's cache was shared between users](bug-leak-24-longrope-cache.md)
@@ -454,6 +456,7 @@ The README's known issues say which are still open.
 - [LEAK-54: WRONG-41's fix uncovered some names](bug-leak-54-clause-subjects.md)
 - [LEAK-55: an approved contract was still called unsent, or not withdrawn](bug-leak-55-approval-outlives-form.md)
 - [LEAK-56: Discard silently ended a matter's Hides](bug-leak-56-discard-ends-hides.md)
+- [LEAK-58: after a restore, a batch's masked answer went out unmasked](bug-leak-58-long-batch-ids.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)
 - [STOP-31: a change of members stuck, and could not be called off](bug-stop-31-stuck-change.md)
@@ -504,3 +507,4 @@ The README's known issues say which are still open.
 - [OTHER-39: a write-off did not say whose draft it deleted](bug-other-39-write-off-names-no-user.md)
 - [OTHER-40: an admin change could land with no line in the log](bug-other-40-unlogged-admin-change.md)
 - [OTHER-42: a probe runs beside a text that exceeds the budget](bug-other-42-probe-beside-a-long-text.md)
+- [OTHER-43: a restore from a partial backup did not say what it lacked](bug-other-43-silent-partial-restore.md)
