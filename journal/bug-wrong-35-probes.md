@@ -8,13 +8,13 @@
 
 - After any work on the models' thread, each model that was used scores a three-token probe from an empty cache. If that differs from its first, the work's result is dropped and the process exits. All probes are repeated every 10 s.
 - Checked sessions begin with the 20th, at the usual rate. With under 16 open, all short ones are compared.
-- A server that stays in dispute drops its sessions' state, and has a second process score the disputed position. It exits unless they agree.
+- A server that stays in dispute drops its sessions' state, and is [seated again only in a new process](bug-wrong-61-retrials.md).
 
 The case then gave 0 of 40 wrong drafts, with one server and with two.
 
-**Tests.** `test_a_lone_server_that_goes_wrong_ends_without_sending_a_score` and `test_of_two_in_dispute_the_process_that_has_gone_wrong_ends`. The runbook's case waits for a dispute, which its fault no longer lives to cause, so it was rerun with a fault that spares the probes.
+**Tests.** `test_a_lone_server_that_goes_wrong_ends_without_sending_a_score` and `test_an_accused_process_is_never_seated_again`. The runbook's case waits for a dispute, which its fault no longer lives to cause, so it was rerun with a fault that spares the probes.
 
-**Cost.** One more call of the model for each pass. Where a pass is bound by reading the weights, as for a lone session, that about doubles it, and it abandons the Transformers back end's look-ahead. Injected delays do not charge for the call, so benchmarks with stand-ins understate it. A retrial needs the memory of a second model, and without it ends in a restart.
+**Cost.** One more call of the model for each pass. Where a pass is bound by reading the weights, as for a lone session, that about doubles it, and it abandons the Transformers back end's look-ahead. Injected delays do not charge for the call, so benchmarks with stand-ins understate it.
 
 With [the digests](bug-wrong-36-state-digests.md), a pass of SmolLM2-135M-Instruct took these milliseconds of processor time on one thread. Each is the median of 25 passes, in two turns on a busy machine.
 
@@ -26,4 +26,4 @@ With [the digests](bug-wrong-36-state-digests.md), a pass of SmolLM2-135M-Instru
 
 **Rejected.** A probe inside the pass's own batch would be nearly free. But a back end may compute a batch in any order, so a fault that began amid the pass could miss the probe and spoil the rest.
 
-**Open.** There is no retrial if the coordinator dies between the dispute and its summons, or if the server is away then. `test_an_accused_process_is_retried_before_it_is_seated_again` shows both. [WRONG-61](bug-wrong-61-retrials.md) has a design that would close them.
+**Tried first.** A retrial compared the accused process with a second one at the disputed position. It was missed if the coordinator died before its summons or the server was away, and it cleared a process that was wrong only in batches.

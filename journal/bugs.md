@@ -413,6 +413,7 @@ The README's known issues say which are still open.
 - [WRONG-53: a conversation's answer was exported as a revision](bug-wrong-53-conversation-as-revision.md)
 - [WRONG-54: an answer cut in its headers passed for an empty one](bug-wrong-54-cut-headers.md)
 - [WRONG-55: the record of a store that had lost keys was useless](bug-wrong-55-record-without-keys.md)
+- [WRONG-56: two machines served under one number](bug-wrong-56-server-numbers.md)
 - [WRONG-57: a chat's release lasted one turn](bug-wrong-57-release-in-a-chat.md)
 - [WRONG-58: a precedent's wrong states outlived the dispute](bug-wrong-58-published-states.md)
 - [WRONG-59: two more sheets sent their column of clients](bug-wrong-59-more-sheets.md)

@@ -173,7 +173,7 @@ async def test_a_lost_cap_hides_no_dispute_and_stops_nothing(store: Store, addre
     await standings.note_cap(seat, cap := Cap(64, True, frozenset("a")))
     await standings.dispute(seat, "it disagrees", 1)
     await lose(store, address, "documents", "name LIKE 'standing/cap/%'")
-    assert await standings.read() == ({seat: "it disagrees"}, {})
+    assert await standings.read() == ({seat: "it disagrees"}, {}, {})
     await standings.note_cap(seat, cap)
     assert await repair.check(address) == []
 

@@ -536,7 +536,7 @@ async def test_a_server_that_was_forgotten_or_trusted_stays_so(old: Store, addre
     await backups.back_up("old.db", Path("removals"), removals_only=True)
     await backups.restore(Path("backup"), address, removals=record)
     async with await open_store(address) as restored:
-        assert [list(each) for each in await Standings(restored).read()] == [[kept], [kept]]
+        assert [list(each) for each in await Standings(restored).read()] == [[kept], [kept], []]
 
 
 async def test_a_slow_backup_does_not_replace_one_that_overtook_it(

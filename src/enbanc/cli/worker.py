@@ -1,13 +1,17 @@
 """`enbanc worker`, and the commands with which a firm gets ready to run it."""
 
 import asyncio
+import contextlib
 import itertools
+import os
 import signal
-from collections.abc import Callable, Iterable
+import sys
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NoReturn
 
 import msgspec
+import psutil
 import typer
 import uvloop
 
@@ -85,7 +89,8 @@ def join(
         )
     typer.echo(f"From now on, serve with: enbanc worker --config {file}")
     if start:
-        _serve(settings, holdings, lambda: config.load(WorkerConfig, file))
+        again = ["-P", "-m", "enbanc", "worker", "--config", str(file)]
+        _serve(settings, holdings, lambda: config.load(WorkerConfig, file), again)
 
 
 @app.command()
@@ -140,7 +145,10 @@ def _load(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
     return Holdings.load(settings.models, len(set(settings.coordinators)), limits)
 
 
-def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig]) -> None:
+def _serve(
+    settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig], again: Sequence[str] = ()
+) -> None:
+    """`again` has Python's arguments for a restart, if they are not this process's own."""
     log.configure(f"{settings.firm}/{settings.server}")
     credentials = Credentials(settings.identity, Role.FIRM)
     if (certified := credentials.identity.name) != settings.firm:
@@ -149,9 +157,19 @@ def _serve(settings: WorkerConfig, holdings: Holdings, read: Callable[[], Worker
 
     async def run(stop: asyncio.Event) -> None:
         _heed_only_own_signals(stop)
-        await server.run(stop)
+        if await server.run(stop):
+            _restart(again or sys.orig_argv[1:])
 
     serve(run, settings.identity)
+
+
+def _restart(arguments: Sequence[str]) -> NoReturn:
+    """It needs no service manager. A back end's helpers go too, since they may hold its memory or ports."""
+    for helper in (helpers := psutil.Process().children(recursive=True)):
+        with contextlib.suppress(psutil.Error):
+            helper.kill()
+    psutil.wait_procs(helpers, timeout=5)
+    os.execv(sys.executable, [sys.executable, *arguments])
 
 
 def _heed_only_own_signals(stop: asyncio.Event) -> None:

@@ -18,8 +18,6 @@ class Summons(msgspec.Struct, tag=55):
     banned: tuple[Count, ...]
     terms: Terms
     prefix: bytes
-    retrial: bool = False
-    """The server stays in dispute. It gives no answer, but exits unless a new process scores as it does."""
 
 
 class Testimony(msgspec.Struct, tag=56):

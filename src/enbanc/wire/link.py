@@ -72,7 +72,7 @@ class Hello(msgspec.Struct, tag=1):
     """Of enbanc. That is the only release of this protocol that does not say."""
     capabilities: _Capabilities = frozenset()
     process: _Count = 0
-    """Chosen at random when it starts, so that its own second connection is not taken for a rival's."""
+    """Chosen at random when it starts. Only one process at a time is seated under a server's number."""
     linked: tuple[_Name, ...] = ()
     """The coordinators that it already has. Behind a balancer it cannot know whom it is dialling."""
 
@@ -190,6 +190,8 @@ class Notice(msgspec.Struct, tag=5):
     reason: str
     successors: dict[_Name, _Name] = {}
     """Where several of its models have one former fingerprint, the present one of the model that is meant."""
+    spent: bool = False
+    """This process has been in dispute and is never seated again. A new one would be."""
 
 
 class Enrol(msgspec.Struct, tag=6):

@@ -68,7 +68,6 @@ from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
 from enbanc.worker.record import DisclosureLog
-from enbanc.worker.retrial import require_as_new
 from enbanc.worker.scorer import Scorer, warm
 from enbanc.worker.status.timesheet import Timesheet
 from enbanc.worker.status.watch import Watch
@@ -126,6 +125,8 @@ class Worker:
         self._testimony_read = 0
         """Of the first one's text."""
         self.notices: dict[str, str] = {}
+        self.spent = asyncio.Event()
+        """As in a coordinator's `Notice`."""
         self.accusations = Accusations(credentials.folder)
         self.dialler = Dialler(config, credentials.folder)
         self.asked = asyncio.Event()
@@ -139,14 +140,15 @@ class Worker:
         self.timesheet = Timesheet(time.monotonic())
         self._record = DisclosureLog(Path(config.record)) if config.record else None
 
-    async def run(self, stop: asyncio.Event) -> None:
+    async def run(self, stop: asyncio.Event) -> bool:
+        """Returns whether a new process must take this one's place."""
         gc.freeze()
         sys.setswitchinterval(0.0005)  # a pass must not wait long for the interpreter lock
         timing, stopped = asyncio.create_task(self._time_least_pass()), asyncio.create_task(stop.wait())
         await asyncio.wait([timing, stopped], return_when=asyncio.FIRST_COMPLETED)
         stopped.cancel()
         if timing.cancel():  # The model may hang in its very first pass.
-            return
+            return False
         await timing
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
@@ -155,10 +157,13 @@ class Worker:
             jobs += [self.dialler.run(lambda: Uplink(self)), Watch(self, self._report).run(), self._probes()]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
-            await stop.wait()
-            await self._drain()
-            for task in tasks:
+            ends = [group.create_task(event.wait()) for event in (stop, self.spent)]
+            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+            if not self.spent.is_set():
+                await self._drain()
+            for task in *tasks, *ends:
                 task.cancel()
+        return not stop.is_set()
 
     async def _time_least_pass(self) -> None:
         """A busy server sees no short pass. With a long one as its shortest, drafts would look free."""
@@ -295,20 +300,14 @@ class Worker:
             model, start = self.holdings.models[summons.model], self._testimony_read
             text = disputed_text(model, summons)
             end = start + self.scorer.batcher.budget.reading(model.read_tokens, self.scorer.token_s)
-            accused = any(each.retrial for _, each in self.summonses)
-            if end < len(text) and not accused and self.caches.has_room(model, len(text)):
+            if end < len(text) and self.caches.has_room(model, len(text)):
                 await self._pacer.run(
                     partial(read_ahead, model, text[:end]), reading(start, end), self._pacer.now()
                 )
                 self._testimony_read = end
                 return False
             work, effort = partial(give_testimony, model, summons), reading(min(start, len(text)), len(text))
-            testimony = await self._pacer.run(work, effort, self._pacer.now())
-            if summons.retrial:  # No pass runs meanwhile, however soon the operator trusts this server.
-                await require_as_new(self.holdings.folders[summons.model], summons, testimony)
-                _log.info("a new process scores the disputed position as this one does")
-            else:
-                uplink.send(testimony)
+            uplink.send(await self._pacer.run(work, effort, self._pacer.now()))
         except Unsound:
             raise
         except Exception as error:  # The error's message may quote the text.
@@ -457,7 +456,9 @@ class Uplink(Channel[ToWorker]):
                 self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
                 if message.clock is not None and trip_s < self._round_trip_s + _PROMPT_ECHO_S:
                     worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
-            case Notice(reason, successors):
+            case Notice(reason, successors, spent):
+                if spent:
+                    worker.spent.set()
                 worker.holdings.successors |= successors
                 if worker.notices.get(self.identity.name) != reason:
                     _log.error("not in use", by=self.identity.name, reason=reason)

@@ -38,11 +38,6 @@ def rule(parties: Collection[ServerId], rows: Mapping[ServerId, str], servers: i
     return Ruling(set(parties) - dissenters if dissenters & set(parties) else set(), dissenters)
 
 
-def _summons(number: int, case: DisputeCase, *, retrial: bool = False) -> Summons:
-    terms, prefix = case.evidence
-    return Summons(number, case.model, case.banned, terms, varint.pack(prefix), retrial)
-
-
 class Hearings:
     def __init__(self, links: Links) -> None:
         self._links = links
@@ -65,10 +60,11 @@ class Hearings:
             return None
         number, rows, ruling = next(self._numbers), dict[ServerId, str](), None
         answers = self._open[number] = asyncio.Queue()
+        terms, prefix = case.evidence
         for name in asked:
-            present[name][0].send(_summons(number, case))
+            present[name][0].send(Summons(number, case.model, case.banned, terms, varint.pack(prefix)))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_PATIENCE_S + _TOKEN_S * len(case.evidence.prefix)):
+            async with asyncio.timeout(_PATIENCE_S + _TOKEN_S * len(prefix)):
                 while ruling is None and rows.keys() < asked:
                     name, testimony = await answers.get()
                     if name in asked:
@@ -76,12 +72,6 @@ class Hearings:
                     ruling = rule(case.parties, rows, len(known | present.keys()))
         del self._open[number]
         return ruling
-
-    def order_retrials(self, case: DisputeCase, servers: Collection[ServerId]) -> None:
-        """Each compares itself with a new process, so that the operator cannot seat one that has gone bad."""
-        for name in servers:
-            if (server := self._links.servers.get(name)) and Capability.HEARINGS in server.capabilities:
-                server.send(_summons(next(self._numbers), case, retrial=True))
 
     def _hear(self, server: ServerId, testimony: Testimony) -> None:
         if answers := self._open.get(testimony.number):

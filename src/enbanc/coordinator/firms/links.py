@@ -23,7 +23,7 @@ from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Roster
 from enbanc.forest.errors import ProtocolError
 from enbanc.store import StoreError
-from enbanc.store.tables.standing import Cap, ServerId
+from enbanc.store.tables.standing import Cap, ServerId, Tenure
 from enbanc.wire import link
 from enbanc.wire.capabilities import Capability, all_but, known
 from enbanc.wire.channel import BEAT_S, Channel, Guard
@@ -63,6 +63,8 @@ FEW_LINKS = 96
 """With more, what the idle ones cost begins to count: journal/five-times.md."""
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
+_NUMBER_TRIES, _NUMBER_S = 12, 0.25
+"""A server waits so long for its number, since other coordinators say only later that its holder left."""
 _WITNESSES = 4
 _RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
@@ -100,6 +102,10 @@ class Links:
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
         """Of every server that has connected to any coordinator, and was not forgotten."""
+        self.tenures: dict[ServerId, Tenure] = {}
+        self.elsewhere: frozenset[int] = frozenset()
+        """The processes that other coordinators hear."""
+        self._tenure_at: dict[ServerId, float] = {}
         self.panels: dict[str, Panel] = {}
         self.current = ""
         """The id of the roster that new sessions get."""
@@ -168,14 +174,33 @@ class Links:
         """Unseat exactly these servers, and discard all that they have answered."""
         before, self.disputed = self.disputed, disputed
         for server in dict(before.items() ^ disputed.items()):
-            for panel in self.panels.values():
-                if server in disputed and server.firm in panel.firms:
-                    panel.engine.distrust(panel.firms.index(server.firm), server.number)
             if server in disputed:
-                self.on_distrust(server)
+                self._distrust(server)
             if server in self.servers:
                 self.servers[server].review()
             self.on_change()
+
+    def note_tenure(self, server: ServerId, tenure: Tenure, at: float) -> None:
+        """The store's answers may cross. That a process is spent always counts, and otherwise the later."""
+        before = self.tenures.get(server, Tenure())
+        if before.holder in tenure.spent:  # The whole dispute may have come between two readings.
+            self._distrust(server)
+        elif tenure.holder in before.spent or at < self._tenure_at.get(server, at):
+            return
+        self.tenures[server], self._tenure_at[server] = tenure, at
+        if tenure != before and server in self.servers:
+            self.servers[server].review()
+
+    def processes(self) -> frozenset[int]:
+        """Those that we hear."""
+        heard = (each.hello for each in self.servers.values() if each.quiet_s < _REPLACEABLE_S)
+        return frozenset(hello.process for hello in heard if hello)
+
+    def _distrust(self, server: ServerId) -> None:
+        for panel in self.panels.values():
+            if server.firm in panel.firms:
+                panel.engine.distrust(panel.firms.index(server.firm), server.number)
+        self.on_distrust(server)
 
     def remove(self, roster: str) -> None:
         self._past.update(self.panels.pop(roster).engine.counters)
@@ -343,9 +368,11 @@ class Downlink(Channel[FromWorker]):
         assert self.hello is not None
         links, hello = self._links, self.hello
         name = ServerId(hello.firm, hello.server)
-        disputed = name in links.disputed
+        disputed, tenure = name in links.disputed, links.tenures.get(name, Tenure())
+        spent = hello.process in tenure.spent
+        entitled = not disputed and hello.process in (tenure.holder, 0)  # Release 0.3 names no process.
         for lane, (panel, seat) in list(self._lanes.items()):
-            if disputed or panel not in links.panels.values() or isinstance(panel.match(hello), str):
+            if not entitled or panel not in links.panels.values() or isinstance(panel.match(hello), str):
                 del self._lanes[lane], self._carriers[lane], self.publishers[lane]
                 self._past_waits.absorb(panel.seats[seat].waits)
                 panel.unseat(seat)
@@ -365,7 +392,9 @@ class Downlink(Channel[FromWorker]):
                     if other.model == offer.model and other.successor:
                         successors[other.model] = other.successor
                         objections.append(f"its model {other.successor} will take that place")
-            elif not disputed and panel not in seated:
+            elif not (entitled or disputed or spent):
+                self._run(self._take_number(name, hello.process))
+            elif entitled and panel not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
                     return
@@ -376,7 +405,9 @@ class Downlink(Channel[FromWorker]):
         if disputed:
             command = shlex.join(["enbanc", "status", "--trust", str(name)])
             objections.append(f"{links.disputed[name]}. Once the firm has found this server sound: {command}")
-        self._object("; ".join(objections), hello, successors)
+        if spent:
+            objections.append("this process has been in dispute, so the server must restart")
+        self._object(Notice("; ".join(objections), successors, spent), hello)
         links.on_change()
 
     @property
@@ -460,7 +491,7 @@ class Downlink(Channel[FromWorker]):
                 self._delays = with_sample(self._delays, lag, self._report, full=full)
 
     def _admit(self, hello: Hello) -> None:
-        name = f"{hello.firm}/{hello.server}"
+        name = ServerId(hello.firm, hello.server)
         if hello.firm != self.identity.name:
             self.refuse(f"this certificate is {self.identity.name}'s, so it cannot answer for {hello.firm}")
             return
@@ -475,11 +506,13 @@ class Downlink(Channel[FromWorker]):
             self.close("it is spare", flush=True)
             return
         if rival:
-            if rival.quiet_s < _REPLACEABLE_S:
-                self.refuse(f"{name} is already connected; give each server its own number")
+            holder = self._links.tenures.get(name, Tenure()).holder
+            outranks = rival.hello and hello.process == holder != rival.hello.process
+            if rival.quiet_s < _REPLACEABLE_S and not outranks:
+                self._refuse_number(name)
                 return
             rival.close("it has connected again")
-        _log.info("server joined", server=name)
+        _log.info("server joined", server=str(name))
         self.hello, self.ponged_at = hello, self.heard_at
         self._links.servers[hello.firm, hello.server] = self
         self.ping()  # to time the link while it is empty
@@ -500,11 +533,14 @@ class Downlink(Channel[FromWorker]):
         panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
         panel.engine.note_twins(seat, self._linked)
 
-    def _object(self, objection: str, hello: Hello, successors: dict[str, str]) -> None:
-        if objection and objection != self._objection:
-            _log.warning("server refused", server=f"{hello.firm}/{hello.server}", reason=objection)
-            self.send(Notice(objection, successors))
-        self._objection = objection
+    def _object(self, notice: Notice, hello: Hello) -> None:
+        if notice.reason and notice.reason != self._objection:
+            _log.warning("server refused", server=f"{hello.firm}/{hello.server}", reason=notice.reason)
+            self.send(notice)
+        self._objection = notice.reason
+
+    def _refuse_number(self, name: ServerId) -> None:
+        self.refuse(f"{name} is already connected; give each server its own number")
 
     def _renew(self) -> None:
         if self.heard_at >= self._renew_at:
@@ -533,6 +569,27 @@ class Downlink(Channel[FromWorker]):
             await asyncio.sleep(1.0)
         self._errand = None
         if not self.ended.done():
+            self.review()
+
+    async def _take_number(self, name: ServerId, process: int) -> None:
+        links, tries = self._links, 0
+        while links.servers.get(name) is self and name not in links.disputed:
+            try:
+                tenure = await links.trust.standings.take_number(name, process, links.elsewhere)
+            except Exception as error:  # or the server would never be looked at again
+                _log.warning(
+                    "a server waits for its number to be checked", server=str(name), reason=str(error)
+                )
+            else:
+                links.note_tenure(name, tenure, time.monotonic())
+                if process == tenure.holder or process in tenure.spent:
+                    break
+                if (tries := tries + 1) == _NUMBER_TRIES:
+                    self._refuse_number(name)
+                    return
+            await asyncio.sleep(_NUMBER_S)
+        self._errand = None
+        if links.servers.get(name) is self:
             self.review()
 
     async def _enrol(self, public_key: bytes) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Collection
 import structlog
 
 from enbanc.store import Store
+from enbanc.store.tables.standing import Standings
 from enbanc.wire.identity.certificates import Identity, load_public, public_pem
 from enbanc.wire.identity.credentials import (
     AUTHORITY_DOCUMENT,
@@ -44,6 +45,7 @@ class Trust:
     def __init__(self, store: Store, credentials: Credentials) -> None:
         self._store = store
         self.credentials = credentials
+        self.standings = Standings(store)
         self._unlisted: set[tuple[str, int]] = set()
         self._listed_as: Identity | None = None
 

@@ -16,7 +16,7 @@ import structlog
 from enbanc.coordinator.firms.hearings import Hearings
 from enbanc.coordinator.firms.links import DisputeCase, Links
 from enbanc.store import Store
-from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
 from enbanc.wire.link import Accused, Recorded
 
 PERIOD_S = 0.25
@@ -76,6 +76,8 @@ class Vetting:
             del self._acquitted[0]
         began = time.monotonic()
         stored = await self._standings.read(urgent=True)
+        for server, tenure in (dict.fromkeys(links.tenures, Tenure()) | stored.tenures).items():
+            links.note_tenure(server, tenure, began)
         links.suspend(self._reasons() | stored.disputes)
         self._read_at = began
         self._read.set()
@@ -98,10 +100,7 @@ class Vetting:
     async def hold_hearing(self) -> None:
         """For the next dispute that was found here. A party that it does not acquit awaits the operator."""
         case, numbers = await self._cases.get()
-        ruling = await self._hearings.hold(case)
-        staying = {*case.parties, *ruling.dissenters} - ruling.acquitted if ruling else case.parties
-        self._hearings.order_retrials(case, staying)
-        if ruling:
+        if ruling := await self._hearings.hold(case):
             _log.info("a hearing has ended", faulty=" ".join(map(str, ruling.dissenters)) or "none was shown")
             self._dispute(dict.fromkeys(ruling.dissenters - self._links.disputed.keys(), _DISSENT))
             self._links.suspend(self._reasons() | self._links.disputed)

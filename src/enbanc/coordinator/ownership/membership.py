@@ -97,6 +97,7 @@ class Membership:
         self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))
         self.moved.update(found.reasons)
         self._publish(found.running)
+        self._pulse.processes, self._links.elsewhere = self._links.processes(), found.elsewhere
         for roster in found.spans.keys() & self._links.panels.keys():
             self._links.panels[roster].engine.keep_to(found.spans[roster])
         self._held, self._inherited = self._sessions.epochs(), found.inherited

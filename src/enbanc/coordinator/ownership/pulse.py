@@ -43,6 +43,8 @@ class Round(NamedTuple):
     """By roster."""
     running: dict[str, str]
     """Where firms reach each coordinator."""
+    elsewhere: frozenset[int]
+    """The servers' processes that the others hear."""
 
 
 class Pulse:
@@ -53,6 +55,7 @@ class Pulse:
     ) -> None:
         self.address = self.for_firms = ""
         self.draining = False
+        self.processes: frozenset[int] = frozenset()
         self.note = Note()
         self.beat_at = -math.inf
         """When the store last accepted a heartbeat."""
@@ -105,7 +108,7 @@ class Pulse:
         if time.monotonic() - self._probe.latest.at > STUCK_S:
             return
         self.note = self._diagnosis.note(self._probe.latest, time.monotonic())
-        note = replace(self.note, address=self.for_firms).encode()
+        note = replace(self.note, address=self.for_firms, processes=self.processes).encode()
         await self._store.registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
         now = time.monotonic()
         late, self.beat_at = now - self.beat_at > SILENCE_S, now
@@ -139,7 +142,8 @@ class Pulse:
                 reasons[reason] += count
         inherited = {r for r in self.note.rosters if set(succession.heirs(r, "draining")) - {self._name}}
         spans = {roster: succession.span(roster, census.counts) for roster in self.note.rosters}
-        await self._report(Round(census.epochs, claimed, reasons, inherited, spans, succession.running()))
+        running, elsewhere = succession.running(), succession.heard_by_others()
+        await self._report(Round(census.epochs, claimed, reasons, inherited, spans, running, elsewhere))
         for name, beats in succession.forgotten():
             await store.registry.remove(name, beats=beats)
 

@@ -107,6 +107,11 @@ class Succession:
         others = (peer for name, peer in self._peers.items() if name != self._name)
         return [peer.note for peer in others if peer.silent <= 1 and not peer.dead]
 
+    def heard_by_others(self) -> frozenset[int]:
+        """The servers' processes."""
+        others = (peer for name, peer in self._peers.items() if name != self._name and not peer.dead)
+        return frozenset().union(*(peer.note.processes for peer in others))
+
     def gone(self, name: str) -> bool:
         """Take a gateway's word for a death, until that coordinator beats again. True if it is news."""
         peer = self._peers.get(name)

@@ -1,23 +1,27 @@
 """What is remembered of each server while it is away, so that all coordinators treat it alike."""
 
 import contextlib
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 import msgspec
 
 from enbanc.store.base import Store
 from enbanc.store.checksums import checked, unsound
+from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import lost, proven, proving
 from enbanc.store.tables.ledger import DISPUTE
 
-_CAP, _SETTLED = "standing/cap/", "settled/"
+_CAP, _TENURE, _SETTLED = "standing/cap/", "standing/tenure/", "settled/"
+_REMEMBERED = 8
+"""Of a server's processes."""
 _CONTENT = checked("documents", "content")
 _STANDING = proving(
     f"""SELECT name, {_CONTENT} FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'
         AND (name LIKE '{DISPUTE}%' OR NOT {unsound("documents")})""",
     [lost("documents", f"i.id LIKE '{DISPUTE}%'")],
 )
-"""A cap needs no proof, since its server will say it again."""
+"""A cap or a tenure needs no proof, since its server will say it again."""
 
 
 class ServerId(NamedTuple):
@@ -36,10 +40,24 @@ class Cap(msgspec.Struct, frozen=True):
     models: frozenset[str]
 
 
+class Tenure(msgspec.Struct, frozen=True):
+    """Which processes have served under a server's number, the latest first."""
+
+    seated: tuple[int, ...] = ()
+    spent: tuple[int, ...] = ()
+    """Those from before a dispute that no hearing cleared. No check of another process vouches for them."""
+
+    @property
+    def holder(self) -> int | None:
+        """The only one that may be seated."""
+        return self.seated[0] if self.seated else None
+
+
 class Standing(NamedTuple):
     disputes: dict[ServerId, str]
     """The servers that must not be used, and why."""
     caps: dict[ServerId, Cap]
+    tenures: dict[ServerId, Tenure]
 
 
 class Standings:
@@ -49,7 +67,7 @@ class Standings:
         self._store = store
 
     async def read(self, *, urgent: bool = False) -> Standing:
-        standing = Standing({}, {})
+        standing = Standing({}, {}, {})
         read = self._store.database.read_urgently if urgent else self._store.database.read
         for name, content in proven(await read(_STANDING)):
             firm, _, number = name.split("/", 2)[2].rpartition("/")
@@ -58,7 +76,10 @@ class Standings:
                 standing.disputes[server] = bytes(content).partition(b"\0")[0].decode(errors="replace")
             else:
                 with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
-                    standing.caps[server] = msgspec.json.decode(content, type=Cap)
+                    if name.startswith(_TENURE):
+                        standing.tenures[server] = msgspec.json.decode(content, type=Tenure)
+                    else:
+                        standing.caps[server] = msgspec.json.decode(content, type=Cap)
         return standing
 
     async def dispute(self, server: ServerId, reason: str, number: int, *, overrule: bool = True) -> None:
@@ -77,6 +98,8 @@ class Standings:
         await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
+        """Trust the server again, in any process that has not served yet."""
+        await self._revise(server, lambda old: Tenure(spent=old.seated + old.spent[:_REMEMBERED]))
         registry = self._store.registry
         for number in set((await registry.get(f"{DISPUTE}{server}") or b"").split(b"\0")[1::2]):
             await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
@@ -99,3 +122,25 @@ class Standings:
 
     async def forget_cap(self, server: ServerId) -> None:
         await self._store.registry.delete(f"{_CAP}{server}")
+
+    async def take_number(self, server: ServerId, process: int, running: Container[int | None]) -> Tenure:
+        """Make `process` the holder, unless it is spent or the holder is `running`."""
+
+        def taken(old: Tenure) -> Tenure:
+            if process in old.spent or old.holder in running:
+                return old
+            return Tenure(tuple(dict.fromkeys((process, *old.seated)))[:_REMEMBERED], old.spent)
+
+        return await self._revise(server, taken)
+
+    async def _revise(self, server: ServerId, change: Callable[[Tenure], Tenure]) -> Tenure:
+        registry, name = self._store.registry, f"{_TENURE}{server}"
+        while True:
+            try:
+                stored = await registry.get(name)
+                old = Tenure() if stored is None else msgspec.json.decode(stored, type=Tenure)
+            except (Damaged, msgspec.DecodeError):
+                await registry.put(name, msgspec.json.encode(new := change(Tenure())))
+                return new
+            if (new := change(old)) == old or await registry.replace(name, stored, msgspec.json.encode(new)):
+                return new

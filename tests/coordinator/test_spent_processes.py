@@ -1,0 +1,109 @@
+"""A process that has been in dispute is not seated again on the strength of a check of another process."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from enbanc.config import WorkerConfig
+from enbanc.coordinator.firms.vetting import Vetting
+from enbanc.store.tables.standing import ServerId, Standings, Tenure
+from enbanc.wire.identity.credentials import Role
+from enbanc.wire.link import Notice, Serve
+from enbanc.worker.holdings import Holdings
+from enbanc.worker.node import Worker
+from tests.coordinator.court import HELLO, Court, Server, until
+from tests.worker.test_holdings import flat
+
+SERVER = ServerId("a", 0)
+ACCUSED, NEW = replace(HELLO, process=1), replace(HELLO, process=2)
+
+
+async def is_seated(server: Server) -> bool:
+    """Or else it is told that it is spent."""
+    async with asyncio.timeout(60):
+        while True:
+            match await server.got.get():
+                case Serve():
+                    return True
+                case Notice(spent=True):
+                    return False
+
+
+async def accuse(court: Court) -> tuple[Vetting, Server]:
+    vetting, server = Vetting(court.store, court.links), await court.join(ACCUSED)
+    assert await is_seated(server)
+    court.links.on_dispute({SERVER: "it disagreed"}, None)
+    await vetting.review()
+    return vetting, server
+
+
+async def leave(court: Court, server: Server) -> None:
+    server.close("the link is lost")
+    await until(lambda: not court.links.servers)
+
+
+@pytest.mark.parametrize("mishap", ["none", "away", "finder dies"])
+async def test_an_accused_process_is_never_seated_again(court: Court, mishap: str) -> None:
+    vetting, server = await accuse(court)
+    if mishap != "none":
+        await leave(court, server)
+    if mishap == "finder dies":
+        court.restart()
+        vetting = Vetting(court.store, court.links)
+    await Standings(court.store).settle(SERVER)
+    await vetting.review()
+    if mishap != "none":
+        server = await court.join(ACCUSED)
+    assert not await is_seated(server) and not court.panel.seats
+    await leave(court, server)
+    server = await court.join(NEW)
+    assert await is_seated(server)
+    await leave(court, server)
+    assert not await is_seated(await court.join(ACCUSED))
+
+
+async def test_a_server_that_was_restarted_before_it_was_trusted_need_not_restart_again(court: Court) -> None:
+    vetting, server = await accuse(court)
+    await leave(court, server)
+    server = await court.join(NEW)
+    await until(lambda: court.links.servers)
+    await Standings(court.store).settle(SERVER)
+    await vetting.review()
+    assert await is_seated(server)
+
+
+async def test_a_process_that_a_hearing_clears_goes_on(court: Court) -> None:
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    assert await is_seated(server := await court.join(ACCUSED))
+    await standings.dispute(SERVER, "it disagreed", 7)
+    await vetting.review()
+    await standings.acquit(SERVER, 7)
+    await vetting.review()
+    assert await is_seated(server)
+
+
+async def test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too(court: Court) -> None:
+    standings, vetting, distrusted = Standings(court.store), Vetting(court.store, court.links), []
+    court.links.on_distrust = distrusted.append
+    assert await is_seated(server := await court.join(ACCUSED))
+    await standings.dispute(SERVER, "it disagreed", 7)
+    await standings.settle(SERVER)
+    await vetting.review()
+    court.links.note_tenure(SERVER, Tenure(seated=(1,)), float("inf"))  # a late answer from the store
+    assert (court.panel.seats, distrusted) == ({}, [SERVER])
+    assert not await is_seated(server)
+
+
+async def test_a_worker_does_not_outlive_its_dispute_whatever_it_scores(court: Court) -> None:
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
+    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}, 1))
+    running = asyncio.create_task(worker.run(asyncio.Event()))
+    await until(lambda: court.panel.seats)
+    await standings.dispute(SERVER, "it disagreed", 7)
+    await vetting.review()
+    await standings.settle(SERVER)
+    await vetting.review()
+    async with asyncio.timeout(60):
+        assert await running
