@@ -47,7 +47,7 @@ def log_file(trio: Trio, index: int, place: Position) -> Path:
 
 
 def spoil(trio: Trio, index: int, place: Position, size: int = BLOCK) -> None:
-    with log_file(trio, index, place).open("r+b") as file:
+    with trio.without_spare_log(index), log_file(trio, index, place).open("r+b") as file:
         os.pwrite(file.fileno(), bytes(size), place.lsn % SEGMENT)
 
 

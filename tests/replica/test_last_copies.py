@@ -70,20 +70,29 @@ async def test_a_standby_with_a_bad_block_that_it_has_replayed_does_not_win(trio
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it fetches its last file of log anew")
 async def test_a_standby_that_reconnects_copies_no_bad_block(tmp_path: Path) -> None:
     with Trio(tmp_path, check_pages=False) as trio:
         await trio.archived()
         async with loaded(trio.address) as load:
-            primary, standby, _ = await trio.healthy()
+            primary, standby, restarted = await trio.healthy()
             async with superuser(trio, primary) as admin:
                 await admin.execute("SELECT pg_switch_wal()")
             block = await commit_past_a_block(trio, load, primary)
-            await replayed(trio, primary, standby)
+            await replayed(trio, primary, standby, restarted)
+            good = log_file(trio, primary, block).read_bytes()[: block.lsn % SEGMENT + BLOCK]
             spoil(trio, primary, block)
             trio.drop_intake(standby)
-        await replayed(trio, primary, standby)
-        assert any(log_file(trio, standby, block).read_bytes()[block.lsn % SEGMENT :][:BLOCK])
+            trio.kill(restarted)
+            trio.start(restarted)
+            await trio.healthy()
+        await replayed(trio, primary, standby, restarted)
+        files = [log_file(trio, index, block) for index in (standby, restarted)]
+        await until(lambda: all(file.read_bytes().startswith(good) for file in files), 0.2)
+        trio.kill(standby)  # as if it had crashed just after fetching the block
+        files[0].write_bytes(good[:-BLOCK] + bytes(BLOCK) + files[0].read_bytes()[len(good) :])
+        trio.start(standby)
+        await trio.healthy()
+        assert "copying the database" not in trio.log(standby).partition("caught up")[2]
 
 
 @pytest.mark.heavy

@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -16,6 +16,7 @@ from enbanc.lab import processes
 from enbanc.lab.ports import Ports
 from enbanc.replica.config import PORTS, StoreConfig, member_name
 from enbanc.replica.health.status import Status, survey
+from enbanc.replica.postgres import spare
 from enbanc.replica.postgres.installed import require_programs
 from enbanc.store import Store
 from enbanc.store.opening import connect
@@ -161,6 +162,13 @@ class Trio:
         self.signal(index, signal.SIGSTOP)
         shutil.copytree(self.folder(index), self.root / f"old {index}", ignore=shutil.ignore_patterns("etcd"))
         self.signal(index, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def without_spare_log(self, index: int) -> Iterator[None]:
+        """For damage to the log that the node cannot mend. One that runs begins a new copy at once."""
+        shutil.rmtree(self.folder(index) / spare.FOLDER, ignore_errors=True)
+        yield
+        shutil.rmtree(self.folder(index) / spare.FOLDER, ignore_errors=True)
 
     def swap_disk(self, index: int, disk: str) -> None:
         if disk != "same":

@@ -12,17 +12,21 @@ _NO_RECORD = "could not find a valid record"
 
 
 async def is_sound(programs: Programs, file: Path, start: int = 0, stop: int = SEGMENT) -> bool:
-    """Whether each record that lies wholly in that part of the file matches its checksum."""
+    if found := await flaw(programs, file, start, stop):
+        structlog.get_logger().error("a file of log is damaged, and is not archived", reason=found)
+    return not found
+
+
+async def flaw(programs: Programs, file: Path, start: int, stop: int) -> str:
+    """Nothing, if each record that lies wholly in that part of the file matches its checksum."""
     base = parse_name(file.name)[1] * SEGMENT
     span = "-s", format_lsn(base + start), "-e", format_lsn(base + stop)
     try:
         await programs.run(programs.postgres / "pg_waldump", "--quiet", *span, file)
     except ProgramFailed as error:
-        if _NO_RECORD in error.output and _has_no_whole_record(file, base, start, stop):
-            return True
-        structlog.get_logger().error("a file of log is damaged, and is not archived", reason=str(error))
-        return False
-    return True
+        if not (_NO_RECORD in error.output and _has_no_whole_record(file, base, start, stop)):
+            return str(error)
+    return ""
 
 
 def last_page(file: Path) -> int:

@@ -305,6 +305,7 @@ class Member:
                 tasks.create_task(job())
             for job in self._examine, self._pulse.run, self._losses.run, self.verification.watch:
                 tasks.create_task(job())
+            tasks.create_task(self._disk.spare.keep(self._received))
 
     async def _observe(self) -> None:
         with contextlib.closing(self._probe(self._config.node)) as probe:
@@ -513,6 +514,7 @@ class Member:
         if not (end := await probe.final_position(recess.id, unled=fresh)):
             return
         (timeline, lsn), flushed = end.replayed, max(end.received, self._disk.flushed)
+        await self._disk.spare.mend()
         lagging = lsn < max(flushed, self.resumed_at or 0) and await self._disk.has_record(lsn)
         rotten = (seal := self.verification.seal) and await self._disk.has_bad_record(seal.lsn, end.replayed)
         if lagging or distrusts != self._distrusts:
@@ -647,6 +649,9 @@ class Member:
         statuses = self._statuses()
         fit = {node for node in statuses if not fitness.ailment(node, statuses)}
         return self.index not in fit and not fit.isdisjoint(rivals)
+
+    def _received(self) -> int | None:
+        return None if not self.reading else 0 if self.reading.primary else self.reading.flushed
 
     def _logged(self) -> int:
         return self.reading.received if self.reading and self.reading.streaming else 0

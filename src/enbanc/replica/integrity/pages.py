@@ -133,6 +133,7 @@ async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> st
     last = ""
     while (found := await _look(node, disk, float if last else rest)) not in ("", last):
         last = found
+        await disk.spare.mend()
     return found
 
 

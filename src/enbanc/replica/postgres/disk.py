@@ -23,6 +23,7 @@ from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres import savepoints
 from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import Process, ProgramFailed, Programs
+from enbanc.replica.postgres.spare import SpareLog
 from enbanc.replica.postgres.startup import IdleClock, postmaster
 from enbanc.wire import address
 
@@ -106,6 +107,7 @@ class Disk:
         self._recall_note()
         self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
+        self.spare = SpareLog(self.data, scratch, self.timelines, self.programs)
 
     def note(self) -> bytes:
         """What the pulse writes, so that after a restart a log that was cut short is not taken for old."""
@@ -213,6 +215,7 @@ class Disk:
         (self.data / "postmaster.pid").unlink(missing_ok=True)
         for slot in self.data.glob("pg_replslot/*"):
             await asyncio.to_thread(shutil.rmtree, slot, ignore_errors=True)
+        await self.spare.mend(after_a_stop=True)
         await self.forget_unentered_timelines()
         control = await self._control()
         await self.programs.run("touch", self.data / "standby.signal")
@@ -385,6 +388,7 @@ class Disk:
     def give_up(self) -> None:
         """Only after this may the database be changed in place, or removed."""
         self.flushed = 0
+        self.spare.clear()
         try:
             self._mark(self._surplus, present=True)
         finally:
@@ -453,6 +457,7 @@ class Disk:
 
     def _install(self) -> None:
         self.flushed = 0
+        self.spare.clear()
         self._complete.rename(self.data)
         sync_folder(self.data.parent)
         for outdated in self._rewinding, *self._kept_places():
