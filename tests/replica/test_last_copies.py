@@ -10,9 +10,16 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from enbanc.replica.election.timelines import SEGMENT
+from enbanc.replica.archive.archiver import Archiver, Place
+from enbanc.replica.archive.catalog import Backup, Catalog
+from enbanc.replica.election.member import Member
+from enbanc.replica.election.members import Members
+from enbanc.replica.election.rules import EMPTY, Position, Term
+from enbanc.replica.election.timelines import SEGMENT, History, file_name
+from enbanc.replica.health.status import Status
 from enbanc.replica.integrity import pages, rewriting
 from enbanc.replica.integrity.inspector import Inspector
+from enbanc.replica.postgres.disk import Disk
 from enbanc.store import open_store
 from tests.replica.load import loaded
 from tests.replica.test_broken_logs import BLOCK, commit_past_a_block, log_file, next_vote, spoil, status
@@ -46,6 +53,86 @@ async def test_a_table_is_not_rewritten_over_the_only_copy_of_its_rows(
     await until(lambda: rewrite.called)
     inspecting.cancel()
     await asyncio.wait([inspecting])
+
+
+def member_among(nodes: str, heard: dict[int, Status]) -> tuple[Member, MagicMock]:
+    """The first of them, as a standby of the second on timeline 3, and its disk."""
+    disk = MagicMock(confirmed=EMPTY, confirmed_in="", surplus=False)
+    disk.timelines.history.return_value = History(3, {2: 100})
+    peers = MagicMock(members=Members.of(nodes), nodes=dict(enumerate(nodes[1:], 1)), current=heard.copy)
+    member = Member(MagicMock(failover_after_s=1.5), 0, disk, MagicMock(), peers)
+    member.term, member._proven = Term("reign", False, 1, 3), True
+    member.reading = MagicMock(primary=False, timeline=3, position=Position(3, 500))
+    heard[1] = Status(name="", role="primary", leads="reign", position=Position(3, 900))
+    return member, disk
+
+
+@pytest.mark.parametrize(
+    ("nodes", "others", "known"),
+    [
+        ("abc", [], 500),
+        ("abcde", [], 0),
+        ("abcde", [300, 200], 300),
+        ("abcde", [700], 500),
+        ("abcde", [90], 0),
+    ],
+)
+def test_a_node_knows_how_much_of_its_log_a_quorum_had(nodes: str, others: list[int], known: int) -> None:
+    heard = {n: Status(name="", role="standby", position=Position(3, lsn)) for n, lsn in enumerate(others, 2)}
+    member, disk = member_among(nodes, heard)
+    member._note_confirmed()
+    assert disk.confirmed == (Position(3, known) if known else EMPTY)
+
+
+@pytest.mark.parametrize(
+    ("theirs", "lacks"),
+    [
+        (History(3, {2: 100}), False),
+        (History(4, {2: 100, 3: 500}), False),
+        (History(4, {2: 100, 3: 499}), True),
+        (History(4, {2: 100}), True),
+        (History(4, {2: 90, 3: 900}), True),
+    ],
+)
+def test_a_history_that_lacks_confirmed_log_is_known(theirs: History, lacks: bool) -> None:
+    member, disk = member_among("abc", {})
+    member._note_confirmed()
+    assert Disk.has_commits_beyond(disk, theirs) == lacks
+
+
+def test_a_disk_confirms_nothing_on_another_timeline_of_the_same_number() -> None:
+    member, _ = member_among("abc", {})
+    member._note_confirmed()
+    assert (member.has_rival_timeline, member._condition().position) == (False, (3, 500))
+    member.term = Term("of old disks", False, 1, 3)
+    assert (member.has_rival_timeline, member._condition().position) == (True, EMPTY)
+
+
+def test_a_damaged_copy_counts_while_its_node_restarts() -> None:
+    member, _ = member_among("abc", heard := {2: Status(name="", role="voting", reprieved=True, edition="x")})
+    member._note_damaged_copies()
+    del heard[2]
+    seen = [member.hears_damaged_copy]
+    for role, edition in ("waiting", ""), ("catching up", "x"), ("catching up", ""):
+        heard[2] = Status(name="", role=role, edition=edition)
+        member._note_damaged_copies()
+        seen.append(member.hears_damaged_copy)
+    assert seen == [True, True, True, False]
+
+
+@pytest.mark.parametrize(
+    ("rotten", "whole"), [("", True), ("backup", False), (file_name(1, 2 * SEGMENT), False)]
+)
+async def test_an_archive_is_read_back_before_a_rewrite_relies_on_it(
+    tmp_path: Path, rotten: str, whole: bool
+) -> None:
+    backup = Backup("backup", 1, SEGMENT, SEGMENT + 1, 1.0, 0, 0)
+    held = Catalog([backup], {file_name(1, number * SEGMENT): "" for number in (1, 2)}, {})
+    archiver = Archiver(MagicMock(archive_days=3), MagicMock(data=tmp_path / "postgres"), *[MagicMock()] * 2)
+    archiver._usable, archiver._in_service = [backup], lambda: Place(History(1, {}), 3 * SEGMENT + 1)
+    archiver.repository._listing = AsyncMock(return_value=held)
+    archiver.repository.verify = AsyncMock(side_effect=lambda: archiver.repository.spoiled.add(rotten))
+    assert await archiver.restores_all() == whole
 
 
 @pytest.mark.heavy
@@ -121,6 +208,7 @@ async def test_two_logs_that_were_cut_short_do_not_pass_for_old_ones(trio: Trio)
 
 @pytest.mark.heavy
 async def test_a_disk_that_returns_with_commits_that_were_given_up_is_kept(trio: Trio) -> None:
+    """First a standby's, and then the primary's."""
     primary, witness, absent = await trio.healthy()
     trio.kill(absent)
     async with await open_store(trio.address) as store:
@@ -128,16 +216,18 @@ async def test_a_disk_that_returns_with_commits_that_were_given_up_is_kept(trio:
     await replayed(trio, primary)
     await replayed(trio, primary, witness)
     trio.kill()
-    shutil.rmtree(kept := trio.folder(witness) / "postgres.damaged", ignore_errors=True)
-    trio.folder(witness).rename(trio.root / f"old {witness}")
-    trio.swap_disk(primary, "empty")
+    for index in witness, primary:
+        shutil.rmtree(trio.folder(index) / "postgres.damaged", ignore_errors=True)
+        trio.folder(index).rename(trio.root / f"old {index}")
     trio.start()
     await trio.healthy()
-    trio.kill(witness)
-    trio.swap_disk(witness, "old")
-    trio.start(witness)
-    await trio.healthy()
-    assert any(b"only on two disks" in file.read_bytes() for file in kept.glob("pg_wal/0*"))
-    await reported(trio, "may have been confirmed")
-    shutil.rmtree(kept)
-    await reported(trio, "may have been confirmed", present=False)
+    for index in witness, primary:
+        trio.kill(index)
+        trio.swap_disk(index, "old")
+        trio.start(index)
+        await trio.healthy()
+        kept = trio.folder(index) / "postgres.damaged"
+        assert any(b"only on two disks" in file.read_bytes() for file in kept.glob("pg_wal/0*"))
+        await reported(trio, "may have been confirmed")
+        shutil.rmtree(kept)
+        await reported(trio, "may have been confirmed", present=False)

@@ -206,7 +206,7 @@ class Node:
             tasks.create_task(self._seating.guard(member))
             tasks.create_task(self._seating.settle(index, self._disk, self._bind))
             tasks.create_task(keeper.run(recovery))
-            tasks.create_task(keeper.inspect(lambda: bool(archiver.state.since)))
+            tasks.create_task(keeper.inspect(archiver.restores_all))
             tasks.create_task(keeper.guard_settings())
             tasks.create_task(archiver.run())
             tasks.create_task(repairer.run())

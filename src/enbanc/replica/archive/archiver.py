@@ -122,6 +122,21 @@ class Archiver:
         if self._held.backups:
             await self.repository.verify()
 
+    async def restores_all(self) -> bool:
+        """Whether a backup, and the log from there to the present file, have just been read back whole."""
+
+        async def listed() -> bool:
+            held, (history, lsn) = await self.repository.catalog(), self._in_service()
+            sound = (each for each in held.usable(history) if not each.damaged)
+            return any(held.reach(each, history) + SEGMENT > lsn for each in sound)
+
+        if self._usable:
+            with self.attempt(VERIFYING):
+                if await listed():
+                    await self.repository.verify()
+                    return await listed()
+        return False
+
     async def _keep_up(self) -> NoReturn:
         seen, surveyed_at, counted_at = None, -math.inf, time.monotonic()
         while True:

@@ -20,7 +20,7 @@ from enbanc.replica.health import fitness
 from enbanc.replica.health.links import Links
 from enbanc.replica.health.losses import Losses
 from enbanc.replica.health.pulse import Pulse
-from enbanc.replica.health.status import POLL_S, Peers, Role, Status, newest_members
+from enbanc.replica.health.status import IN_SERVICE, POLL_S, Peers, Role, Status, newest_members
 from enbanc.replica.integrity.verification import Verification
 from enbanc.replica.postgres import relay
 from enbanc.replica.postgres.disk import Disk, Lineage
@@ -89,6 +89,8 @@ class Member:
         self._plea = "", 0.0
         """The last advice to the operator, and until when the status shows it."""
         self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
+        self._damaged_copies: dict[int, str] = {}
+        """The edition of each reprieved database, until its node is heard to be rid of the damage."""
         self._proven = False
         self._distrusts = 0
         """What was read of PostgreSQL counts only if this has not changed meanwhile."""
@@ -107,7 +109,9 @@ class Member:
         return Status(
             name=self._name,
             role=self._role(),
-            position=reading.position if reading and not self._disk.surplus else EMPTY,
+            position=reading.position
+            if reading and not (self._disk.surplus or self.has_rival_timeline)
+            else EMPTY,
             proven=self._proven,
             leads=term.id if term and self._leads() else "",
             guest=self.guest,
@@ -185,8 +189,16 @@ class Member:
 
     @property
     def hears_damaged_copy(self) -> bool:
-        """Whether another node runs a damaged database, which may have the pages that this one has lost."""
-        return any(peer.reprieved for peer in self._peers.current().values())
+        """Whether another node has a damaged database, which may have the pages that this one has lost."""
+        return not self._damaged_copies.keys().isdisjoint(self._peers.nodes)
+
+    @property
+    def has_rival_timeline(self) -> bool:
+        """Whether the primary's has the number of another, on which this disk has commits."""
+        term, ours = self.term, self._disk.confirmed.timeline
+        return bool(
+            term and not term.in_recess and term.number == ours and term.id != self._disk.confirmed_in
+        )
 
     @property
     def needs_proof(self) -> bool:
@@ -316,10 +328,38 @@ class Member:
                     self._disk.flushed = self.reading.flushed
                 if self.reading and self._role() == "standby":
                     self._disk.followed = self.reading.position
+                self._note_confirmed()
+                self._note_damaged_copies()
                 self.bad_editions.update(*(peer.bad_editions for peer in self._peers.current().values()))
                 if self.reading.primary if self.reading else self._promotion_failed():
                     self._promoting_until = 0.0
                 await asyncio.sleep(self._poll_s)
+
+    def _note_confirmed(self) -> None:
+        """Only log of this reign counts. An election may still drop what a quorum has of an earlier."""
+        term, reading, disk = self.term, self.reading, self._disk
+        if not (term and term.primary is not None and reading and self._role() in IN_SERVICE):
+            return
+        standbys = {n: peer.position for n, peer in self._peers.current().items() if peer.role == "standby"}
+        held = election.confirmed(term.primary, standbys | {self.index: reading.position}, self.members)
+        if not held.timeline == reading.timeline == term.number or self.has_rival_timeline:
+            return
+        held = min(held, reading.position)
+        with contextlib.suppress(OSError):
+            if disk.confirmed_in == term.id:
+                disk.confirmed = max(disk.confirmed, held)
+            elif held.lsn > max(disk.timelines.history(held.timeline).forks.values(), default=0):
+                disk.confirmed, disk.confirmed_in = held, term.id
+
+    def _note_damaged_copies(self) -> None:
+        for node, peer in self._peers.current().items():
+            replaced = peer.role not in ("starting", "waiting") and peer.edition != self._damaged_copies.get(
+                node
+            )
+            if peer.reprieved:
+                self._damaged_copies[node] = peer.edition
+            elif replaced or peer.proven or peer.disk == "damaged":  # The last will be set aside.
+                self._damaged_copies.pop(node, None)
 
     async def _excuse(self) -> None:
         """Time in which this node could not listen is not the primary's silence."""
@@ -569,7 +609,7 @@ class Member:
 
         A machine that this one has replaced can go on acknowledging until the primary admits this one.
         """
-        if not self._fit_to_vote:
+        if not self._fit_to_vote or self.has_rival_timeline:
             return
         if self._target is None and (primary := self.source) and self.streams_from_primary():
             term, distrusts, theirs = self.term, self._distrusts, await self._read(primary)

@@ -80,6 +80,12 @@ def holders(goal: Position, positions: Mapping[int, Position]) -> set[int]:
     return {node for node, at in positions.items() if at.timeline == goal.timeline and at.lsn >= goal.lsn}
 
 
+def confirmed(primary: int, standbys: Mapping[int, Position], members: Members) -> Position:
+    """How far a quorum has the log. A primary has all that its standbys have."""
+    held = (at for at in standbys.values() if members.quorum({primary, *holders(at, standbys)}))
+    return max(held, default=EMPTY)
+
+
 def winners(recess: Term, ballots: Ballots, members: Members) -> set[int]:
     """The nodes that are known to hold every acknowledged commit. Any one of them may take office."""
     votes = _counted(recess, ballots, members)

@@ -137,7 +137,10 @@ class Timelines:
 
 def forks(log: Path, timeline: int) -> dict[int, int]:
     """Where each earlier timeline in this one's history ends."""
-    text = (log / f"{timeline:08X}.history").read_text(errors="replace") if timeline > 1 else ""
+    return parse_forks((log / f"{timeline:08X}.history").read_text(errors="replace") if timeline > 1 else "")
+
+
+def parse_forks(text: str) -> dict[int, int]:
     return {int(parent): parse_lsn(end) for parent, end in _FORK.findall(text)}
 
 

@@ -6,7 +6,7 @@ that an election cannot do without is *reprieved*: it votes, and if it wins it r
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import asyncpg
 import structlog
@@ -23,6 +23,8 @@ _RETRY_S = 5.0
 _REST = 50.0
 """At leisure, an inspection rests this many times as long as it works."""
 _SIGNS_OF_A_CRASH = OSError, asyncpg.ConnectionDoesNotExistError, asyncpg.CannotConnectNowError
+_Archived = Callable[[], Awaitable[bool]]
+"""Says whether this node's archive has a backup and the log since, and can read them back."""
 
 ONLY_COPY = (
     "A table has lost rows that no archive has, and mending it would erase them on the other damaged nodes "
@@ -49,8 +51,7 @@ class Inspector:
         self._disk = disk
         self._member = member
 
-    async def run(self, condemn: Callable[[str], None], archived: Callable[[], bool] = bool) -> None:
-        """`archived` says whether this node's archive has a backup, and the log since."""
+    async def run(self, condemn: Callable[[str], None], archived: _Archived | None = None) -> None:
         member = self._member
         try:
             if self._config.check_pages:
@@ -62,7 +63,7 @@ class Inspector:
             member.inspected, member.inspected_in = True, member.reign
             await asyncio.sleep(POLL_S)
 
-    async def _inspect(self, condemn: Callable[[str], None], archived: Callable[[], bool]) -> None:
+    async def _inspect(self, condemn: Callable[[str], None], archived: _Archived | None) -> None:
         """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
         member, due, excuse, reading = self._member, 0.0, "", None
         while True:
@@ -106,10 +107,10 @@ class Inspector:
                 member.reprieved = False
             self.cut_short, due = 0, time.monotonic() + _EVERY_S
 
-    async def _may_rewrite(self, reign: str, archived: Callable[[], bool]) -> bool:
+    async def _may_rewrite(self, reign: str, archived: _Archived | None) -> bool:
         """A rewrite reaches every standby, and one that is damaged elsewhere may have the only good page."""
         member, plead_at = self._member, time.monotonic() + _RETRY_S
-        while member.reign == reign and member.hears_damaged_copy and not archived():
+        while member.reign == reign and member.hears_damaged_copy and not (archived and await archived()):
             if time.monotonic() > plead_at:
                 member.plead(ONLY_COPY)
                 plead_at += _RETRY_S

@@ -9,7 +9,7 @@ import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import psutil
 import structlog
@@ -18,7 +18,15 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from enbanc.files import sync_folder, write_private
 from enbanc.replica.election.rules import EMPTY, Position
-from enbanc.replica.election.timelines import SEGMENT, Timelines, format_lsn, parse_lsn, parse_name
+from enbanc.replica.election.timelines import (
+    SEGMENT,
+    History,
+    Timelines,
+    format_lsn,
+    parse_forks,
+    parse_lsn,
+    parse_name,
+)
 from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres import savepoints
 from enbanc.replica.postgres.installed import postgres_for
@@ -43,10 +51,13 @@ _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
 _HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
 """The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
 _FOLLOWED = re.compile(r"followed-(\d+)-(\d+)")
-_NOTE = re.compile(rb"(\S+) (\d+) (\d+) (\d+) +\n")
+_NOTE = re.compile(rb"(\S+) (\d+) (\d+) (\d+) (\d+) (\d+) (\S*) +\n")
 _REDO = "SELECT redo_lsn FROM pg_control_checkpoint()"
 _Vet = Callable[[str, Path, int], Awaitable[None]]
 """Takes a source, the folder with its files, and a place in its log before which they hold every commit."""
+
+Keep = Literal[False, "damaged", "ahead"]
+"""Why a database that is replaced must be set aside."""
 
 log = structlog.get_logger()
 
@@ -104,6 +115,8 @@ class Disk:
         """How far it had last replayed as a standby. What it had received may end in part of a record."""
         self.flushed = 0
         """How far its log was last seen to be on the disk. A replay that ends earlier has met damage."""
+        self.confirmed, self.confirmed_in = EMPTY, ""
+        """How much of its log a quorum was last seen to have, and in which reign."""
         self._recall_note()
         self.timelines = Timelines(folder, self.data)
         self.programs = Programs(self.run, self.data)
@@ -111,10 +124,8 @@ class Disk:
 
     def note(self) -> bytes:
         """What the pulse writes, so that after a restart a log that was cut short is not taken for old."""
-        return (
-            f"{self.edition} {self.flushed} {self.followed.timeline} {self.followed.lsn}".encode().ljust(127)
-            + b"\n"
-        )
+        facts = self.edition, self.flushed, *self.followed, *self.confirmed, self.confirmed_in
+        return " ".join(map(str, facts)).encode().ljust(159) + b"\n"
 
     def _recall_note(self) -> None:
         with contextlib.suppress(OSError):
@@ -122,6 +133,10 @@ class Disk:
             if note and note[1] == self.edition.encode() and not self.surplus:
                 self.flushed = int(note[2])
                 self.followed = max(self.followed, Position(int(note[3]), int(note[4])))
+                self.confirmed, self.confirmed_in = (
+                    Position(int(note[5]), int(note[6])),
+                    note[7].decode("latin-1"),
+                )
 
     def witness(self, name: str) -> str:
         """The node's name together with this folder's, which is when it was first used."""
@@ -275,6 +290,22 @@ class Disk:
         system, timelines = re.search(r"system identifier:\s+(\d+)", text), _TIMELINES.findall(text)
         return Lineage(system[1], max(map(int, timelines))) if system and "WARNING" not in text else None
 
+    async def history_at(self, primary: str, timeline: int) -> History:
+        question = f"SELECT pg_read_file('pg_wal/{self.timelines.history_file(timeline).name}')"
+        text = await self._postgres("psql", "-XAtw", "-c", question, self.login(primary))
+        return History(timeline, parse_forks(text))
+
+    def has_commits_beyond(self, other: History) -> bool:
+        """Whether that history lacks log of this database's which a quorum had."""
+        if self.confirmed == EMPTY:
+            return False
+        with contextlib.suppress(
+            OSError
+        ):  # Disks that never knew a timeline can begin another of its number.
+            if not self.timelines.history(self.confirmed.timeline).forks.items() <= other.forks.items():
+                return True
+        return not other.includes(*self.confirmed)
+
     def skip_timelines(self, own: int, number: int) -> None:
         """So that a promotion begins timeline `number`."""
         if gaps := self.timelines.gaps(own, number):
@@ -354,7 +385,7 @@ class Disk:
             outcomes.trust(folder)
             self.programs.hand_over(folder)
 
-    async def copy(self, source: str, vet: _Vet, *, keep: bool, verify: bool = True) -> None:
+    async def copy(self, source: str, vet: _Vet, *, keep: Keep, verify: bool = True) -> None:
         """`vet` sees the copy before it is used. `keep` sets the old database aside."""
         options = ["--checkpoint=fast", "--no-manifest", "--no-password", "--no-sync"]
         options += [] if verify else ["--no-verify-checksums"]
@@ -387,12 +418,15 @@ class Disk:
 
     def give_up(self) -> None:
         """Only after this may the database be changed in place, or removed."""
-        self.flushed = 0
-        self.spare.clear()
+        self._forget_log()
         try:
             self._mark(self._surplus, present=True)
         finally:
             self.surplus = self._surplus.exists()
+
+    def _forget_log(self) -> None:
+        self.flushed, self.confirmed, self.confirmed_in = 0, EMPTY, ""
+        self.spare.clear()
 
     async def reclaim(self) -> None:
         """Once a rewound database has opened, and before it may confirm a commit."""
@@ -401,7 +435,9 @@ class Disk:
 
     async def clear(self, *, set_aside_too: bool = False) -> None:
         self.give_up()
-        for folder in [self.data, self.set_aside] if set_aside_too else [self.data]:
+        for folder in (
+            [self.data, self.set_aside] if set_aside_too and not self.surpasses.exists() else [self.data]
+        ):
             await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
 
     async def rewind(self, primary: str, vet: _Vet) -> None:
@@ -427,7 +463,7 @@ class Disk:
         sync_folder(marker.parent)
 
     @contextlib.asynccontextmanager
-    async def _replacing(self, *, keep: bool = False) -> AsyncIterator[Path]:
+    async def _replacing(self, *, keep: Keep = False) -> AsyncIterator[Path]:
         """What was there stays until its replacement is complete, and a crash leaves one or the other."""
         discarded = self.run / "discarded"
         for unused in self._incoming, self._complete, discarded:
@@ -439,9 +475,10 @@ class Disk:
             await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
             raise
         if keep and self.data.exists():
+            if keep == "ahead" or self.surpasses.exists():
+                self._mark(self.data / self.surpasses.name, present=True)
             if self.surpasses.exists():  # It is the only copy of those, so it goes inside the next.
                 self.set_aside.rename(self.data / self.set_aside.name)
-                (self.data / self.surpasses.name).touch()
             await asyncio.to_thread(shutil.rmtree, self.set_aside, ignore_errors=True)
         self._incoming.rename(self._complete)
         self._mark(self._held, present=True)
@@ -456,8 +493,7 @@ class Disk:
         await self.programs.run("xargs", "-0", "-a", listing, f"-P{_FLUSHERS}", "-n16", "sync")
 
     def _install(self) -> None:
-        self.flushed = 0
-        self.spare.clear()
+        self._forget_log()
         self._complete.rename(self.data)
         sync_folder(self.data.parent)
         for outdated in self._rewinding, *self._kept_places():

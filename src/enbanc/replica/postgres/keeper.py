@@ -8,13 +8,13 @@ from typing import Literal, NoReturn
 
 import structlog
 
-from enbanc.replica.config import SIZES, StoreConfig
+from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import RIVALS, Member
 from enbanc.replica.health.status import POLL_S
 from enbanc.replica.integrity import damage, pages
 from enbanc.replica.integrity.inspector import Inspector
 from enbanc.replica.postgres import patroni
-from enbanc.replica.postgres.disk import STOP_S, BadSource, Disk
+from enbanc.replica.postgres.disk import STOP_S, BadSource, Disk, Keep
 from enbanc.replica.postgres.probe import Probe
 from enbanc.replica.postgres.programs import Process, ProgramFailed
 from enbanc.replica.postgres.settings import Settings
@@ -87,11 +87,11 @@ class Keeper:
                     if self._disk.surplus or self._disk.edition != edition:
                         self._member.distrust_disk()
             except (ProgramFailed, OSError) as error:
-                log.error("the database is not running", reason=str(error))
+                log.error("the database is not running", reason=str(error) or repr(error))
                 await self._stop()
                 await asyncio.sleep(1)
 
-    async def inspect(self, archived: Callable[[], bool]) -> None:
+    async def inspect(self, archived: Callable[[], Awaitable[bool]]) -> None:
         await self._inspector.run(self._condemn, archived)
 
     async def guard_settings(self) -> NoReturn:
@@ -138,17 +138,11 @@ class Keeper:
             return None
         if ours and ours.system != theirs.system:
             return "rival"
-        return (
-            "ahead"
-            if ours and (ours.timeline > theirs.timeline or self._surpasses(theirs.timeline))
-            else "behind"
-        )
-
-    def _surpasses(self, timeline: int) -> bool:
-        """Whether that history lacks log which this standby had. Among three, a majority then had it."""
-        timelines, followed = self._disk.timelines, self._disk.followed
-        known = len(self._member.members.electorate) == SIZES[0] and timelines.history_file(timeline).exists()
-        return known and followed.lsn > timelines.history(timeline).forks.get(followed.timeline, followed.lsn)
+        if not (primary := self._member.source):
+            return None
+        async with asyncio.timeout(_MUTE_S):
+            lacks = self._disk.has_commits_beyond(await self._disk.history_at(primary, theirs.timeline))
+        return "ahead" if lacks or (ours and ours.timeline > theirs.timeline) else "behind"
 
     async def _examine(self, *, to_the_end: bool) -> None:
         self._examined_in = self._member.term.id if self._member.term else ""
@@ -203,11 +197,9 @@ class Keeper:
         log.info("copying the database", source=primary)
         self.copying = True
         try:
-            copy = self._copy_sound_pages(primary, keep=member.damaged or sharing == "ahead")
-            if await member.during(term, copy):
+            keep: Keep = "ahead" if sharing == "ahead" else "damaged" if member.damaged else False
+            if await member.during(term, self._copy_sound_pages(primary, keep=keep)):
                 member.damaged, self._copied = False, True
-                if sharing == "ahead" and disk.set_aside.exists():
-                    disk.surpasses.touch()
         except ProgramFailed as error:
             if not (any(words in str(error) for words in _NO_ROOM) and await self._dispensable()):
                 raise
@@ -216,7 +208,7 @@ class Keeper:
         finally:
             self.copying = False
 
-    async def _copy_sound_pages(self, primary: str, *, keep: bool) -> None:
+    async def _copy_sound_pages(self, primary: str, *, keep: Keep) -> None:
         """A copy reads more than the check of the pages does: every file, and none from a cache.
 
         So a primary may have a page that fails every copy, and it stays until this node is back.
@@ -234,7 +226,7 @@ class Keeper:
                 raise
             await self._disk.copy(primary, self._vet, keep=keep, verify=False)
 
-    async def _copy_verified(self, source: str, *, keep: bool) -> None:
+    async def _copy_verified(self, source: str, *, keep: Keep) -> None:
         edition = self._member.edition_of(source)
         try:
             await self._disk.copy(source, self._vet, keep=keep)
@@ -327,6 +319,9 @@ class Keeper:
                 self._release()
             if self._member.may_shed_flaw():
                 log.warning("the database has a bad page, and is replaced")
+                return "useless"
+            if self._member.has_rival_timeline:
+                log.warning("the store has begun this database's timeline anew")
                 return "useless"
             if self._inspector.cut_short > 2:
                 return "mute"
