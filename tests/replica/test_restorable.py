@@ -285,7 +285,6 @@ async def test_rows_are_not_written_off_while_the_archive_cannot_be_searched(tmp
             assert await tokens(store, session) == TEXT
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="LOSS-34: no election waits for it")
 async def test_old_disks_confirm_nothing_before_the_archive_has_been_read(tmp_path: Path, far: Path) -> None:
     with Trio(tmp_path, offsite=str(far)) as trio:
         await note(trio, "old")
@@ -300,6 +299,7 @@ async def test_old_disks_confirm_nothing_before_the_archive_has_been_read(tmp_pa
         with pytest.raises(StoreError):
             async with await open_store(trio.address) as store:
                 await store.registry.put("note", b"never shipped")
+        await shipped(trio.address, lambda state: "writes are stopped until it is read" in state.failure)
 
 
 async def test_a_bad_block_in_the_primarys_log_reaches_no_archive(tmp_path: Path, far: Path) -> None:

@@ -1,7 +1,7 @@
-"""Keeps the off-site archive a few seconds behind the store. Nothing waits for it, and it holds no log back.
+"""Keeps the off-site archive a few seconds behind the store. It holds no log back.
 
 Each round begins with a commit, and ships the log before that. So a primary that has been replaced, and can
-commit nothing, adds nothing that its successor lacks.
+commit nothing, adds nothing that its successor lacks. Only a store whose disks may all be old waits for it.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ import structlog
 from enbanc.replica.archive import writes
 from enbanc.replica.archive.archiver import VERIFYING, Archiver
 from enbanc.replica.archive.catalog import Backup, Catalog
-from enbanc.replica.archive.failures import Failures, Hindrance
+from enbanc.replica.archive.failures import Failures, Hindrance, NoRoom
 from enbanc.replica.archive.location import locate
 from enbanc.replica.archive.offsite import Holdings, Offsite
 from enbanc.replica.archive.plan import Part, Plan
@@ -44,6 +44,7 @@ _COMMIT = "SELECT (pg_logical_emit_message(true, 'enbanc', '') - '0/0')::bigint"
 _MISMATCH = 28
 """pgBackRest's status for the repository of another database."""
 _AHEAD = "it has commits that this store lacks, so writes are stopped: restore from it, or name a new place"
+_UNREAD = "the disks may be old, so writes are stopped until it is read, or `offsite` is changed or removed"
 _REACHING, _AUDITING, _BACKING_UP = "reaching it", "checking it", "a backup to it"
 
 log = structlog.get_logger()
@@ -60,6 +61,8 @@ class Shipper:
         self._offsite = Offsite(disk.programs, disk.scratch, locate(address))
         self._failures = Failures()
         self._handed_over = False
+        self._unread = False
+        """Whether writes are stopped, and this primary has yet to see if they must be."""
         self._held = Catalog([], {}, {})
         """As it was last listed."""
         self._shipped: set[str] = set()
@@ -86,8 +89,9 @@ class Shipper:
         if not self._member.reign:
             return OffsiteState(failure=self._failures.lasting)
         usable = [each for each in self._ours if each.stop < self._whole]
+        failure = self._failures.lasting
         return OffsiteState(
-            failure=self._failures.lasting,
+            failure=f"{failure}; {_UNREAD}" if failure and self._unread else failure,
             shipping=True,
             since=usable[0].ended_by if usable else 0.0,
             until=self._until,
@@ -113,13 +117,15 @@ class Shipper:
         while True:
             with self._failures.attempt(_REACHING):
                 await self._open()
+                await self._offsite.require_room(0)
             await asyncio.sleep(_ROUND_S if _REACHING in self._failures else _WATCH_S)
 
     async def _open(self) -> Holdings:
         offsite = self._offsite
         if not (key := archive_key(Path(self._config.identity))):
             raise Hindrance("its identity has no key for it, so issue that again with `enbanc ca issue`")
-        await offsite.require_room(0)
+        with contextlib.suppress(NoRoom):  # It can still be read.
+            await offsite.require_room(0)
         if offsite.location.folder and not self._handed_over:
             self._handed_over = True
             await asyncio.to_thread(self._disk.programs.hand_over_empty, offsite.location.folder)
@@ -141,6 +147,10 @@ class Shipper:
             await asyncio.sleep(_ROUND_S / 2)
 
     async def _resume(self, admin: Connection) -> History:
+        if self._member.may_be_old:
+            await writes.stop(admin)
+            self._member.may_be_old = False
+        self._unread = await writes.are_stopped(admin)
         [(end,)] = await fetch(admin, _COMMIT)
         held = await self._open()
         if not (place := self._archiver.place):
@@ -149,13 +159,15 @@ class Shipper:
             await self._offsite.claim()
         except ProgramFailed as error:
             if error.status == _MISMATCH:
+                await self._decide(admin, may_write=True)
                 raise Hindrance(FOREIGN) from None
             if not self._history:  # Otherwise a backup may hold its lock.
                 raise
         if not (held.leads_to(history := place.history) and await self._inherits(held, history)):
-            await writes.stop(admin)
+            await self._decide(admin, may_write=False)
             raise Hindrance(_AHEAD)
-        await writes.allow(admin)
+        await self._decide(admin, may_write=True)
+        await self._offsite.require_room(0)
         self._begun = history
         if history != held.history:
             await self._push_history(history)
@@ -165,6 +177,13 @@ class Shipper:
         if not held.history:
             self._part, self._ours = Part(""), []
         return history
+
+    async def _decide(self, admin: Connection, *, may_write: bool) -> None:
+        if may_write:
+            await writes.allow(admin)
+        elif not await writes.are_stopped(admin):
+            await writes.stop(admin)
+        self._unread = False
 
     async def _push_history(self, history: History) -> None:
         if history.forks:

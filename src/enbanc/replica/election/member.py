@@ -58,6 +58,9 @@ class Member:
         """Whether PostgreSQL must start afresh to vote, as when it aims for a timeline that it lacks."""
         self.broken_log = ""
         """What is wrong, if it cannot read log that the disk once had. The keeper acts on both."""
+        self.may_be_old = False
+        """Whether it won without a quorum of proven votes, so that the off-site archive may have more.
+        It admits no witness until the shipper has stopped the clients' writes, and cleared this."""
         self.term: Term | None = None
         self.reading: Reading | None = None
         self.empty = False
@@ -408,6 +411,9 @@ class Member:
             reign = Term(f"{term.id}+{index}", False, index, term.number)
             self._disk.skip_timelines(own, term.number)
             self._torn_to = max(vote.received for n, vote in self._ballots().items() if vote and n in winners)
+            self.may_be_old = bool(self._config.offsite) and election.may_be_old(
+                term, self._ballots(), self.members
+            )
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
             await self._etcd.begin(reign, record)
@@ -428,7 +434,9 @@ class Member:
 
     async def _admit(self) -> None:
         with contextlib.closing(self._probe(self._config.node)) as probe:
-            await self.witnesses.admit(probe, lambda: self.reading, lambda: self.released_in is not None)
+            await self.witnesses.admit(
+                probe, lambda: self.reading, lambda: bool(self.released_in and not self.may_be_old)
+            )
 
     async def _keep_slot(self) -> None:
         """Makes this node's slot at each primary, without which its PostgreSQL takes no log."""
@@ -621,7 +629,7 @@ class Member:
                 self._target = theirs.position
         ours, target = self.reading, self._target
         if ours and ours.primary and self._leads():
-            self._proven = True
+            self._proven = not self.may_be_old
         elif ours and target and ours.timeline == target.timeline and ours.lsn >= target.lsn:
             self._proven = True
             log.info("caught up")

@@ -98,6 +98,13 @@ def winners(recess: Term, ballots: Ballots, members: Members) -> set[int]:
     return {node for node, vote in votes.items() if vote.position == best != EMPTY}
 
 
+def may_be_old(recess: Term, ballots: Ballots, members: Members) -> bool:
+    """Whether the winner rests only on there being few old disks. A new database is on timeline 1."""
+    votes = _counted(recess, ballots, members)
+    used = any(vote.position.timeline > 1 for vote in votes.values())
+    return used and not members.quorum([node for node, vote in votes.items() if vote.proven])
+
+
 def all_empty(recess: Term, ballots: Ballots, members: Members) -> bool:
     """Whether no node has ever had a database."""
     had_one = any(vote.damaged or vote.surplus for vote in _cast(recess, ballots, members).values())
