@@ -15,6 +15,7 @@ import structlog
 from msgspec.structs import replace
 
 from enbanc.replica import stopping
+from enbanc.replica.archive import set_aside
 from enbanc.replica.archive.archiver import Archiver
 from enbanc.replica.archive.repairer import Repairer
 from enbanc.replica.archive.shipper import Shipper
@@ -210,6 +211,7 @@ class Node:
             tasks.create_task(keeper.guard_settings())
             tasks.create_task(archiver.run())
             tasks.create_task(repairer.run())
+            tasks.create_task(set_aside.keep_expiring(self._disk, serving, self._peers))
             if shipper:
                 tasks.create_task(shipper.run())
             tasks.create_task(buffers.keep_ready(self._disk.data, lambda: member.reading))

@@ -176,6 +176,9 @@ class Archiver:
             place = self._in_service()
             try:
                 self._held = await self.repository.catalog()
+                if not self._in_use and self._is_outlived():
+                    await self._discard_all(self._held)
+                    self._held = await self.repository.catalog()
                 if not (self._in_use or (self._open and self._held.sizes)):
                     await self.repository.open()
                 self._open = False
@@ -236,10 +239,22 @@ class Archiver:
             kept = held.worth_keeping(self._in_service().history, self.aged, time.time(), room)
             await repository.keep(kept, held.backups)
             if (held := await repository.catalog()).size > room:
-                backups = (f"{BACKUPS}/{each.label}" for each in held.backups)
-                await repository.discard(*backups, *held.log.values())
+                await self._discard_all(held)
             self._held = await repository.catalog()
         repository.require_room(self._held, size)
+
+    async def _discard_all(self, held: Catalog) -> None:
+        await self.repository.discard(
+            *(f"{BACKUPS}/{each.label}" for each in held.backups), *held.log.values()
+        )
+
+    def _is_outlived(self) -> bool:
+        """Whether it keeps failing, and a quorum of working archives have let even its last backup expire."""
+        if not (self._held.backups and self._failures.lasting):
+            return False
+        last, states = self._held.backups[-1], {n: peer.archive for n, peer in self._peers.current().items()}
+        later = [n for n, each in states.items() if each and not each.failure and each.since > last.began_at]
+        return last.stop <= self.aged and self._peers.members.quorum(later)
 
     def _wants_backup(self, place: Place) -> bool:
         held = self._held

@@ -475,6 +475,7 @@ class Disk:
             await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
             raise
         if keep and self.data.exists():
+            os.utime(self.data)
             if keep == "ahead" or self.surpasses.exists():
                 self._mark(self.data / self.surpasses.name, present=True)
             if self.surpasses.exists():  # It is the only copy of those, so it goes inside the next.
