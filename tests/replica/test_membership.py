@@ -62,18 +62,22 @@ class Machines:
         """Gives each disk a list, with its own address in capitals. Returns whom each may sit with."""
         running: dict[str, tuple[str, Membership, MagicMock]] = {}
 
+        def ask(at: str) -> Status | None:
+            if at not in running:
+                return None
+            _, membership, peers = running[at]
+            return Status(
+                name="", members=peers.members, origin=membership.origin, recorded=membership.recorded
+            )
+
         def heard(peers: MagicMock, own: str) -> dict[int, Status]:
-            others = {n: running[at] for n, at in peers.members.nodes.items() if at in running and at != own}
-            return {
-                n: Status(name="", members=p.members, origin=m.origin, recorded=m.recorded)
-                for n, (_, m, p) in others.items()
-            }
+            return {n: said for n, at in peers.members.nodes.items() if at != own and (said := ask(at))}
 
         for name, nodes in places.items():
             config = MagicMock(nodes=list(nodes.lower()), node=min(nodes).lower())
             disk = MagicMock(members=self._root / name, lineage=AsyncMock(return_value=Lineage("ours", 1)))
             disk.timelines.promise.number = 1
-            peers = MagicMock(members=recall(config, disk))
+            peers = MagicMock(members=recall(config, disk), ask=AsyncMock(side_effect=ask))
             peers.follow, peers.current = (
                 partial(setattr, peers, "members"),
                 partial(heard, peers, config.node),

@@ -85,11 +85,19 @@ async def test_a_disk_whose_record_is_unreadable_founds_no_store_and_rejoins_its
     assert await machines.start(a="Abc") == {"a": "abc"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy cannot be told from its original")
 async def test_a_copy_of_a_disk_does_not_help_to_move_the_store(machines: Machines, tmp_path: Path) -> None:
     (tmp_path / "copy").write_bytes((tmp_path / "b").read_bytes())
     seated = await machines.start(a="Xyz", copy="xYz", new="xyZ", b="aBc", c="abC")
     assert seated.get("a", "abc") == seated["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-28: it looks just like a move")
+async def test_a_copy_of_a_silent_disk_does_not_help_to_move_the_store(
+    machines: Machines, tmp_path: Path
+) -> None:
+    (tmp_path / "copy").write_bytes((tmp_path / "b").read_bytes())
+    moved = await machines.start(a="Xyz", copy="xYz", new="xyZ")
+    assert moved.get("a", "abc") == (await machines.start(b="aBc", c="abC"))["b"]
 
 
 def test_a_joint_change_can_be_called_off() -> None:

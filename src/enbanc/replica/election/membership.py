@@ -80,11 +80,14 @@ class Membership:
         self.recorded = bool(kept and not self.origin)
         self._unreadable = not kept and disk.members.exists()
         """Only deleting the record is the operator's word that the settings are to be believed."""
+        self._copied = False
         self._lists = {frozenset(config.nodes), *(kept.lists if kept and not self.origin else ())}
 
     def objection(self) -> str:
         """Why the node may take no seat yet, if it may not."""
-        return fitness.MOVING if self.origin else fitness.UNREADABLE * self._unreadable
+        if self.origin:
+            return fitness.COPIED if self._copied else fitness.MOVING
+        return fitness.UNREADABLE * self._unreadable
 
     async def follow(self) -> NoReturn:
         while True:
@@ -104,11 +107,22 @@ class Membership:
         if not self.origin:
             return None
         come = [peer for peer in self._peers.current().values() if peer.members == self._peers.members]
-        former = vacated([self.origin, *(peer.origin for peer in come if peer.origin)])
+        origins = [self.origin, *(peer.origin for peer in come if peer.origin)]
+        if (former := vacated(origins)) and any(await asyncio.gather(*map(self._stayed, origins))):
+            self._copied = True
+            return None
+        self._copied = False
         if not (former and (ours := await self._disk.lineage())):
             return None
         known = former.version.timeline, self._disk.timelines.promise.number, *(p.promised for p in come)
         return replace(former.moved(self._config.nodes, max(known)), system=ours.system)
+
+    async def _stayed(self, origin: Origin) -> bool:
+        """Whether a disk still serves where this one says that it came from, so that this is a copy."""
+        there = await self._peers.ask(origin.address)
+        return bool(
+            there and there.recorded and there.members and there.members.nodes != self._peers.members.nodes
+        )
 
     async def adopt(self, members: Members) -> bool:
         async with self._lock:

@@ -27,6 +27,10 @@ MOVING = (
     "start those with it, or put the former list back and use `enbanc store members`. "
     "If this lasts while the others serve under the new list, move that node's data_dir aside."
 )
+COPIED = (
+    "A store node with a new list of `nodes` has a copy of a disk that still serves at its former address. "
+    "Stop the nodes that have the new list, discard the copy, and put the former list back."
+)
 UNREADABLE = (
     "A store node cannot read its members.json, and waits for another that knows the same members: check "
     "its `nodes`, and start the others. Only if no other disk is left, delete that file and restart it."

@@ -170,6 +170,9 @@ class Peers:
     async def tell(self, node: str, path: str, body: object) -> bool:
         return await tell(self._client, node, path, body, self._tls)
 
+    async def ask(self, node: str) -> Status | None:
+        return await _ask(self._client, node, self._tls)
+
     def current(self) -> dict[int, Status]:
         oldest = time.monotonic() - self._stale_after_s
         return {index: status for index, (at, status) in self._heard.items() if at > oldest}
