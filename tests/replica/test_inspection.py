@@ -99,7 +99,7 @@ async def test_a_login_that_a_full_disk_refuses_shows_no_damage(
     monkeypatch.setattr(pages, "_connect", AsyncMock(side_effect=asyncpg.InternalServerError(refusal)))
     found = ""
     with contextlib.suppress(asyncpg.InternalServerError):
-        found = await pages.damage("node", AsyncMock(), float)
+        found = await pages.damage("node", MagicMock(), float)
     assert (
         bool(found) == bool(damage._BAD_FILES.search(f"client backend|XX000|FATAL:  {refusal}")) == is_damage
     )

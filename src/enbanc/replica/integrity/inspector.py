@@ -65,7 +65,7 @@ class Inspector:
 
     async def _inspect(self, condemn: Callable[[str], None], archived: _Archived | None) -> None:
         """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
-        member, due, excuse, reading = self._member, 0.0, "", None
+        member, disk, due, excuse, reading = self._member, self._disk, 0.0, "", None
         while True:
             await asyncio.sleep(POLL_S)
             before, reading = reading, member.reading
@@ -77,7 +77,7 @@ class Inspector:
                 continue
             reign, needed = member.reign, member.reprieved and not member.hears_checked_primary
             try:
-                found = await pages.damage(self._config.node, self._disk, self._pace) if whole else ""
+                found = await pages.damage(self._config.node, disk, self._pace, disk.spare) if whole else ""
                 if (not found or isinstance(found, pages.LostPage)) and not reading.recovering:
                     found = await member.verification.attempt() or found
             except LOST as error:

@@ -18,6 +18,7 @@ import asyncpg
 from enbanc.replica.health.status import POLL_S
 from enbanc.replica.integrity import outcomes
 from enbanc.replica.postgres.disk import Disk
+from enbanc.replica.postgres.spare import SpareLog
 from enbanc.store.postgres.servers import Connection, connect, fetch, tls
 from enbanc.wire import address
 
@@ -125,7 +126,9 @@ class _Lost(Exception):
         self.finding = finding
 
 
-async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> str:
+async def damage(
+    node: str, disk: Disk, rest: Callable[[], float] = float, spare: SpareLog | None = None
+) -> str:
     """What is damaged, if anything. After each batch it rests for `rest()` times as long as that took.
 
     A table that is rebuilt meanwhile can look damaged, so it takes the same finding twice running.
@@ -133,7 +136,8 @@ async def damage(node: str, disk: Disk, rest: Callable[[], float] = float) -> st
     last = ""
     while (found := await _look(node, disk, float if last else rest)) not in ("", last):
         last = found
-        await disk.spare.mend()
+        if spare:
+            await spare.mend()
     return found
 
 
