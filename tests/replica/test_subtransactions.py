@@ -5,16 +5,15 @@ import os
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
 
-import asyncpg
 import pytest
 
 from enbanc.replica.election.timelines import file_name
 from enbanc.replica.postgres.savepoints import shut_out
 from enbanc.store.postgres.servers import dial
 from tests.replica.load import loaded
-from tests.replica.test_blank_outcomes import administrator, condemned_since, restartpoint
+from tests.replica.test_blank_outcomes import administrator, condemned_since, reports, restartpoint
 from tests.replica.test_rejoining import superuser
-from tests.replica.trio import Trio
+from tests.replica.trio import Trio, until
 
 
 def put_a_blank_file_first(log: Path) -> None:
@@ -72,17 +71,20 @@ async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio, sav
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=asyncpg.CannotConnectNowError, reason="no complete list is left")
 async def test_a_database_opens_though_savepoints_have_outlasted_its_log(tmp_path: Path) -> None:
     """A node that does not open cannot vote, and a power cut leaves all three so."""
     with Trio(tmp_path) as trio:
         primary, standby, _ = await trio.healthy()
         with contextlib.ExitStack() as stack:
             stack.callback((outsider := await administrator(trio, primary)).terminate)
-            await outsider.execute("CREATE TABLE public.marks (n int)")
+            await outsider.execute("SET application_name = other; CREATE TABLE public.marks (n int)")
             await outsider.execute("BEGIN" + "; SAVEPOINT step; INSERT INTO public.marks VALUES (1)" * 70)
             async with superuser(trio, primary) as admin:
-                await admin.execute("SELECT pg_switch_wal()")
+                for _ in range(64):  # All that a node keeps, unless the transaction is ended first.
+                    if not outsider.is_closed():
+                        end = await admin.fetchval("SELECT (pg_switch_wal() - '0/0')::bigint, txid_current()")
+                        await reports(trio, primary, lambda status, end=end: status.position.lsn >= end)
+                await until(outsider.is_closed)
                 await restartpoint(trio, primary, standby)
                 first = await admin.fetchval("SELECT pg_walfile_name(redo_lsn) FROM pg_control_checkpoint()")
             trio.kill()

@@ -209,6 +209,7 @@ class Node:
             tasks.create_task(keeper.run(recovery))
             tasks.create_task(keeper.inspect(archiver.restores_all))
             tasks.create_task(keeper.guard_settings())
+            tasks.create_task(keeper.guard_checkpoints())
             tasks.create_task(archiver.run())
             tasks.create_task(repairer.run())
             tasks.create_task(set_aside.keep_expiring(self._disk, serving, self._peers))

@@ -262,6 +262,9 @@ class Disk:
             return bool(psutil.pid_exists(postmaster(self.data)))
         return False
 
+    async def is_shut_out(self) -> bool:
+        return await savepoints.shut_out(self.programs, self.data, await self._control())
+
     async def _start_earlier(self) -> None:
         """The control file must first say how far replay has to go. A primary's does so after one replay."""
         if _LEFT_BY_A_PRIMARY.search(await self._control()):

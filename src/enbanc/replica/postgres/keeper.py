@@ -28,6 +28,8 @@ _MUTE_S = 10.0
 """How long the database may keep an election waiting before it is examined."""
 _PATIENCE_S = {"immediate": 0, "rewind": 60}
 """For a clean stop, by Patroni's wish. It would lengthen a former primary's log, and a rewind needs it."""
+_SAVEPOINTS_LOG = 64 << 20
+"""Bytes of log between two looks at them. A node keeps sixteen times as much."""
 _NO_ROOM = "No space left on device", "Disk quota exceeded"
 
 _Ending = Literal["restart", "diverged", "useless", "failed", "mute"]
@@ -104,6 +106,20 @@ class Keeper:
                     with contextlib.suppress(OSError):
                         await asyncio.to_thread((self._disk.data / "postgresql.auto.conf").unlink)
                     await probe.reload()
+
+    async def guard_checkpoints(self) -> NoReturn:
+        """A node can open only while it has the log from before a transaction's 65th savepoint."""
+        due, seen = 0, False
+        while True:
+            await asyncio.sleep(POLL_S)
+            if (reading := self._member.reading) and reading.primary and reading.lsn >= due:
+                due = reading.lsn + _SAVEPOINTS_LOG
+                with contextlib.closing(Probe(self._config.node, self._disk, _MUTE_S)) as probe:
+                    before, seen = seen, await probe.has_outsiders()
+                    if before and seen and await probe.end_lasting_savepoints():
+                        log.warning(
+                            "other programs' transactions were ended, since one had over 64 savepoints"
+                        )
 
     async def _mend(self, ending: _Ending) -> bool:
         """True if the database was rewound. It is changed in place only while a quorum holds all of it.

@@ -25,6 +25,9 @@ _MAKE_SLOT = """SELECT pg_create_physical_replication_slot($1) IS NULL
 _GARBLED = """SELECT EXISTS (SELECT FROM pg_file_settings
     WHERE error <> 'setting could not be applied'
     AND concat(sourcefile, error) LIKE '%postgresql.auto.conf%')"""
+_OUTSIDERS = """SELECT count({}) FROM pg_stat_activity
+    WHERE backend_type = 'client backend' AND backend_xid IS NOT NULL AND application_name <> 'enbanc'"""
+_CHECKPOINT_S = 600.0
 _CALLERS = """
     SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
         backend_start < now() - '1 s'::interval AS stays
@@ -167,6 +170,26 @@ class Probe:
         """PostgreSQL then applies no change of any setting."""
         with contextlib.suppress(*LOST):
             return bool(await self.read() and (await glance(self._connection, _GARBLED, self._timeout_s))[0])
+        return False
+
+    async def end_lasting_savepoints(self) -> bool:
+        """Ends other programs' writing transactions, if a checkpoint finds over 64 savepoints in one."""
+        with contextlib.suppress(*LOST, ProgramFailed):
+            await glance(self._connection, "CHECKPOINT", _CHECKPOINT_S)
+            if await self._disk.is_shut_out():
+                await glance(
+                    self._connection, _OUTSIDERS.format("pg_terminate_backend(pid, 5000)"), _CHECKPOINT_S
+                )
+                await glance(self._connection, "CHECKPOINT", _CHECKPOINT_S)
+                return True
+        return False
+
+    async def has_outsiders(self) -> bool:
+        """Whether another program is amid a transaction that has written."""
+        with contextlib.suppress(*LOST):
+            return bool(
+                await self.read() and (await glance(self._connection, _OUTSIDERS.format("*"), _SETTING_S))[0]
+            )
         return False
 
     async def pad_log(self, size: int) -> None:
