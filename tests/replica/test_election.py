@@ -39,6 +39,11 @@ def test_winners(ballots: dict[int, Vote | None], expected: set[int]) -> None:
     assert winners(RECESS, ballots) == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a disk that has crashed looks like an old one")
+def test_two_whole_disks_elect_after_one_crashed_while_the_third_is_dead() -> None:
+    assert winners(RECESS, {0: vote(2, 10, proven=False), 1: vote(2, 10)})
+
+
 def test_a_database_is_created_only_when_all_three_have_none() -> None:
     nothing = Vote("now", EMPTY, proven=False)
     assert all_empty(RECESS, dict.fromkeys(range(3), nothing))

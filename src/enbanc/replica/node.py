@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import fcntl
 import functools
 import ipaddress
@@ -47,6 +48,8 @@ log = structlog.get_logger()
 async def run(config: StoreConfig, stop: asyncio.Event) -> None:
     folder, identity = Path.cwd() / config.data_dir, Path.cwd() / config.identity
     host, port = address.split(config.node)
+    stopping.heed_signals(stop)
+    faulthandler.enable(2)
     async with contextlib.AsyncExitStack() as stack:
         credentials = Credentials(identity, Role.STORE)
         shown = credentials.identity
@@ -75,6 +78,7 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
                 finally:
                     stop.set()
                 stack.enter_context(stopping.bounded())
+                log.info("stopping")
                 await stopping.end(running)
             if node.parked:
                 await node.parking.park(node.parked)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import signal
 import threading
 from collections.abc import Collection, Iterator
 
@@ -10,6 +11,18 @@ import structlog
 
 _AGAIN_S = 2.0
 _LAST_S = 45.0
+
+
+def heed_signals(stop: asyncio.Event) -> None:
+    """These would end the node like a crash, and without a word."""
+
+    def heed(number: signal.Signals) -> None:
+        structlog.get_logger().warning("this node got a signal that ends it", signal=number.name)
+        stop.set()
+
+    for number in signal.SIGHUP, signal.SIGQUIT:
+        if signal.getsignal(number) == signal.SIG_DFL:
+            asyncio.get_running_loop().add_signal_handler(number, heed, number)
 
 
 async def end(tasks: Collection[asyncio.Task[None]]) -> None:

@@ -567,12 +567,12 @@ class Member:
         rotten = (seal := self.verification.seal) and await self._disk.has_bad_record(seal.lsn, end.replayed)
         if lagging or distrusts != self._distrusts:
             return
-        if not (whole := timelines.accounts_for(lsn, flushed)) and self._config.check_pages:
+        if not fresh and timelines.aims_beyond(timeline):  # Its half-fetched file hides the one to judge.
+            self.astray = True
+        elif not (whole := timelines.accounts_for(lsn, flushed)) and self._config.check_pages:
             self.broken_log = f"its log reached {format_lsn(flushed)}, and is unreadable at {format_lsn(lsn)}"
         elif rotten and self._config.check_pages:  # As primary it would hand that on to every standby.
             self.broken_log = "the log that it has replayed is damaged"
-        elif not fresh and timelines.aims_beyond(timeline):
-            self.astray = True
         else:
             resumed = self.resumed_at is not None and timelines.accounts_for(lsn, self.resumed_at)
             vote = Vote(recess.id, end.replayed, whole and (self._proven or resumed), end.system)

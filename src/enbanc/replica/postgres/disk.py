@@ -257,9 +257,10 @@ class Disk:
 
     @property
     def has_postmaster(self) -> bool:
-        """One that was killed leaves its file behind."""
-        with contextlib.suppress(OSError, ValueError):
-            return bool(psutil.pid_exists(postmaster(self.data)))
+        """One that was killed leaves its file behind, and any process may get its number."""
+        with contextlib.suppress(OSError, ValueError, psutil.Error):
+            process = psutil.Process(postmaster(self.data))
+            return process.name() == "postgres" and psutil.Process() in process.parents()
         return False
 
     async def is_shut_out(self) -> bool:
@@ -369,7 +370,7 @@ class Disk:
     async def _stop_postgres(self, patience_s: int = STOP_S) -> None:
         for mode, seconds in ("fast", patience_s), ("immediate", STOP_S):
             with contextlib.suppress(ProgramFailed, OSError):
-                if seconds:
+                if seconds and self.has_postmaster:
                     await self._postgres("pg_ctl", "stop", "-D", self.data, "-m", mode, "-t", str(seconds))
 
     async def create(self) -> None:
