@@ -1,4 +1,4 @@
-# LEAK-38: deleted text lingered (partly open)
+# LEAK-38: deleted text lingered
 
 **Found by** a reviewer (a model), who read the manual and the journal.
 
@@ -12,4 +12,11 @@
 
 **Cost.** A deletion makes one more read and one more write.
 
-**Open, and not attempted.** `postgres.damaged` and a failing archive's last backup keep deleted text with no bound. Either may be the only copy of confirmed commits, so a timer must not remove it. `test_a_damaged_copy_does_not_outlast_the_archive` shows the first.
+## On the store's nodes
+
+`postgres.damaged` and a failing archive's last backup kept deleted text with no bound. Either may be the only copy of confirmed commits, so no timer alone removes them.
+
+The folder goes once it is `archive_days` old, the node's oldest backup is later, and the primary misses no rows. Backups are taken only of a store that was found whole.
+A failing archive is emptied once a quorum of working ones have let its last backup expire. `tests/replica/test_lingering_text.py` has the tests.
+
+**What stays,** because removing it would lose data: a folder with commits that the store lacks, and the last backup while most archives fail. An off-site place that is out of reach cannot be changed. The status names each.

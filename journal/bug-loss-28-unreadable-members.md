@@ -10,4 +10,9 @@
 
 **Cost.** If every surviving record is unreadable, the operator must delete them.
 
-**Left.** A copy of a disk still counts as that disk, so starting one at new addresses with a real one founds a second store. The manual forbids that. A record that has vanished still counts as deleted.
+**A copy of a disk** counted as that disk, so starting one at new addresses with a real one founded a second store. Before they move, nodes now ask the addresses that their disks came from.
+While a disk answers there under other members, nothing moves, and the status says why. The test is `test_a_copy_of_a_disk_does_not_help_to_move_the_store`. A move waits up to 3 s for silent addresses.
+
+**Open.** If the original is stopped or cut off just then, the copy still counts, which `test_a_copy_of_a_silent_disk_does_not_help_to_move_the_store` shows. No rule can tell:
+the new nodes then read and hear exactly what they would after a proper move, in which `data_dir` is copied and the old machine is switched off.
+Waiting for every former disk would stop one copy but not two, and a store with a dead machine could not move. A record that has vanished still counts as deleted.

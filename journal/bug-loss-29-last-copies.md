@@ -12,5 +12,17 @@ All three tests fail at 988ffa1c.
 
 **Cost.** Two logs that are cut short now wait for the operator, even if the third is whole.
 
-**Left.** Each of these takes more bad disks than the store promises to survive. Nothing verifies the backup's files before a rewrite. The pulse is up to 0.35 s old, or 8 s on a very slow disk.
-A former primary, or a standby among five, cannot tell which of its log was confirmed, and is still rewound unless its timeline is the later one.
+## The rest
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A rewrite relied on a backup that was only listed | The archive is read back first, and its log must reach the present file | `test_an_archive_is_read_back_before_a_rewrite_relies_on_it` |
+| A damaged node that restarted, or missed one poll, no longer held the rewrite back | It counts until it is heard with other files, mended, or condemned | `test_a_damaged_copy_counts_while_its_node_restarts` |
+| A former primary, or a standby among five, could not tell which of its log was confirmed, and was rewound | Each node notes in its pulse how much a quorum has, and compares that with the primary's own history. This replaces the rule for three | `test_a_disk_that_returns_with_commits_that_were_given_up_is_kept`, `test_a_node_knows_how_much_of_its_log_a_quorum_had` |
+| A history that skipped the node's timeline, or began another of that number, passed for including it | The forks must agree, and the reign too if the numbers are equal | `test_a_history_that_lacks_confirmed_log_is_known`, `test_a_disk_confirms_nothing_on_another_timeline_of_the_same_number` |
+| A copy that lacked room removed a database that was kept for its commits | That one stays | None |
+
+**Cost.** A rewrite beside another damaged node waits until the whole archive has been read.
+
+**Limits.** Each takes more bad disks than the store promises to survive. The pulse is about half a second old, or 8 s on a very slow disk. A node learns that a commit was confirmed only after its client may have, so closing that gap takes a second round for each commit.
+A timeline that old disks began at the same place and under the same number is told from the first only during its own reign.

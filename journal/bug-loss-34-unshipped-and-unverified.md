@@ -1,6 +1,6 @@
 # LOSS-34: a store confirmed what it could never ship, and no archive was verified
 
-**Found by** a model that read 988ffa1c and its journal. **Partly fixed.**
+**Found by** a model that read 988ffa1c and its journal.
 
 **How it showed.** A store that was restored with the old `offsite`, or went on from old disks, served with only a line in its status. A rotten file was found by the restore that needed it.
 
@@ -11,6 +11,8 @@ Each archive is read back by `pgbackrest verify` as often as backups are taken. 
 
 **Tests.** `test_files_that_rot_are_found_before_they_are_needed`. `test_old_disks_leave_an_archive_that_has_more_alone` and `test_a_bucket_has_all_but_the_last_seconds_after_an_outage_and_a_failover` now also require the refusals.
 
-**Open.** Old disks confirm commits until their primary has read the archive: some seconds, or as long as the place is out of reach. `test_old_disks_confirm_nothing_before_the_archive_has_been_read` shows it. Waiting for the place would make every failover depend on it; waiting only when no node kept its proof has not been tried.
+**Old disks still confirmed commits until their primary had read the archive.** A primary that won without a quorum of proven votes now makes the role read-only before it admits any standby, and lifts that once it has read the place.
+The setting is in the log, so a failover meanwhile inherits it. A new database is exempt. The test is `test_old_disks_confirm_nothing_before_the_archive_has_been_read`.
+Waiting for the place after every election was not built, since each failover would depend on it.
 
-**Cost.** Each archive is read once a day, the off-site one over its link.
+**Cost.** Each archive is read once a day, the off-site one over its link. After a power cut the store waits for that place, and the status says so.

@@ -8,4 +8,18 @@
 
 **Cost.** A stop that is cut short counts as a crash.
 
-**Open, and not attempted.** Another client's savepoints or very large records, and cuts behind a relay to your own PostgreSQL. The election that once took over 40 s was not reproduced.
+The election that once took over 40 s was not reproduced.
+
+## Another program's savepoints
+
+After a power cut, a node opens only if it has the log from before a transaction's 65th savepoint, and it keeps a gigabyte.
+The primary now looks after each 64 MB of log. If other programs are amid writes twice running, it takes a checkpoint, and if that meets such a transaction, it ends them all. PostgreSQL 15 does not say which it is.
+
+`test_a_database_opens_though_savepoints_have_outlasted_its_log` now writes the log before it removes it, and no longer only pretends to.
+
+**Cost.** Those programs lose their open transactions. One that calls itself `enbanc`, or a prepared transaction, is left alone, and this store allows none of the latter.
+
+## Cuts behind a relay (open)
+
+**Tried and failed.** On PostgreSQL 15, a connection was left between preparing and running a statement, with `statement_timeout`, `lock_timeout`, `idle_session_timeout`, `idle_in_transaction_session_timeout` and `client_connection_check_interval` at 1 or 2 s.
+After 8 s it was still `active`, waiting for its client. asyncpg ends a preparation with Flush, and the server starts its idle timers only at Sync. A fix needs a driver that sends Sync there, or PostgreSQL 17's `transaction_timeout`. Neither was tried.
