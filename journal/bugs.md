@@ -381,7 +381,7 @@ The README's known issues say which are still open.
 - [LOSS-44: on your own PostgreSQL, one standby confirmed for two](bug-loss-44-own-standby-counted-twice.md)
 - [LOSS-45: a restore from a node's folder dropped the log that its archive lacked](bug-loss-45-nodes-own-log.md)
 - [LOSS-46: a repair deleted a damaged row before it had a copy](bug-loss-46-repair-deletes-first.md)
-- [LOSS-47: a primary handed a bad block of its log on (partly open)](bug-loss-47-bad-block-spreads.md)
+- [LOSS-47: a primary handed a bad block of its log on](bug-loss-47-bad-block-spreads.md)
 - [LOSS-48: a backup dropped the sound text of a session whose row was lost](bug-loss-48-text-of-lost-row.md)
 - [LOSS-49: a bad block of log was archived, and the status stayed clean](bug-loss-49-bad-block-archived.md)
 - [LOSS-50: the upgrade condemned a sound file that ends in NULs](bug-loss-50-upgrade-condemns-nuls.md)
@@ -438,7 +438,7 @@ The README's known issues say which are still open.
 - [LEAK-35: releasing a swallowed verb sent the client's name](bug-leak-35-released-verb.md)
 - [LEAK-36: sign-in was open by default, and to revoked users](bug-leak-36-sign-in-closed.md)
 - [LEAK-37: the front relayed to any host in the domain](bug-leak-37-front.md)
-- [LEAK-38: deleted text lingered (partly open)](bug-leak-38-deleted-text.md)
+- [LEAK-38: deleted text lingered](bug-leak-38-deleted-text.md)
 - [LEAK-39: `--cancel` started a batch](bug-leak-39-cancel-starts.md)
 - [LEAK-40: running nodes kept a stolen authority's roots](bug-leak-40-new-authority.md)
 - [LEAK-41: "Legal & General" went out as "Legal and General"](bug-leak-41-ampersands.md)
@@ -464,7 +464,9 @@ The README's known issues say which are still open.
 - [STOP-32: remembered members overruled the right address](bug-stop-32-remembered-members.md)
 - [STOP-33: one standby's garbled settings blocked every election](bug-stop-33-garbled-settings.md)
 - [STOP-34: the store never formed with Debian's /etc/hosts, or with a proxy set](bug-stop-34-hosts-and-proxy.md)
+- [A frozen store node died with no line in its log (not traced)](bug-stop-new-store-node-dies-silently.md)
 - [STOP-35: a store node outlived SIGTERM (partly open)](bug-stop-35-bounded-stop.md)
+- [STOP-68: a crash beside a dead node stops the store (open)](bug-stop-68-crash-beside-a-dead-node.md)
 - [STOP-36: one bad row stopped everybody](bug-stop-36-one-bad-row.md)
 - [STOP-37: back ends that passed the check failed in a worker](bug-stop-37-checked-back-ends.md)
 - [STOP-38: `rosters add` seated a server that was bound to be refused](bug-stop-38-unchecked-offers.md)

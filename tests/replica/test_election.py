@@ -39,7 +39,7 @@ def test_winners(ballots: dict[int, Vote | None], expected: set[int]) -> None:
     assert winners(RECESS, ballots) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a disk that has crashed looks like an old one")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-68: it looks like an old disk")
 def test_two_whole_disks_elect_after_one_crashed_while_the_third_is_dead() -> None:
     assert winners(RECESS, {0: vote(2, 10, proven=False), 1: vote(2, 10)})
 
