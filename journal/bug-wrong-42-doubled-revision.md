@@ -14,5 +14,5 @@ A cap on the cost of a dropped passage was considered and not built: a new sente
 **Tests.** `tests/gateway/page/test_stopped_revisions.py` stops nine kinds of revision at every character, and counts every run of three words. One test compares Copy, Export and Revise in Chromium.
 Those revisions were written for the test, by a model, and not generated by a roster. There was no script to rerun.
 
-**Cost and limits.** The unfinished words may hold a change that she wanted. A moved or wholly reworded sentence cannot be told from a drop or an insertion until more is written.
-So a stop just after a sentence was moved up strikes the passage that it jumped, where the old rule doubled the sentence. `test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other` shows this, and is open.
+**That was not enough.** A stop just after a sentence was moved up struck the passage that it jumped, and a later stop left a moved or reworded sentence beside its original.
+[WRONG-62's rule](bug-wrong-62-added-sentence.md) replaced the comparison of words, and fixed these too. `test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other` shows it.

@@ -155,10 +155,11 @@ async def test_ctrl_c_before_the_answer_cancels_the_session_that_it_names(rig: R
 
 
 async def test_a_revision_is_saved_with_tracked_changes(rig: Rig, tmp_path: Path) -> None:
-    user, messages = (await rig.user.get("/v1/me"))["id"], lay_out("revise", "The fee is due.", "Soften it")
+    user = (await rig.user.get("/v1/me"))["id"]
+    messages = lay_out("revise", "The fee is due. It is net. Tax is extra.", "Soften it")
     new = request(user=user, roster=rig.puppet.roster.id, messages=tuple(messages))
     session, _ = await rig.store.sessions.create(new, owner=rig.puppet.name)
-    await rig.puppet.commit(session.id, rig.spell("The fee may be due."))
+    await rig.puppet.commit(session.id, rig.spell("The fee may be due. It is net."))
     await rig.store.sessions.cancel(session.id)
     flags = "--resume", session.id, "--docx", tmp_path / "out.docx", "--url", rig.url, "--key", rig.user.key
     await asyncio.to_thread(subprocess.run, [*ENBANC, "generate", *map(str, flags)], check=False)

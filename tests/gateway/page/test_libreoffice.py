@@ -58,8 +58,8 @@ async def test_a_clause_opens_with_its_provenance(rig: Rig, tmp_path: Path) -> N
 async def test_a_stopped_revision_opens_with_its_tracked_changes(rig: Rig, tmp_path: Path) -> None:
     await serve_chat(rig, tmp_path)
     revised = A.replace("thirty", "sixty")
-    session = await stopped(rig, f"{A}\n\n{B}\n\n{C}\n\n{D}", f"{revised}\n\n{C}")
+    session = await stopped(rig, f"{A}\n\n{B}\n\n{C}\n\n{D}", f"{revised} {B}\n\n{C}")
     body = await opened(await tracked(rig, session), tmp_path)
     assert texts(body, "text:p")[0].startswith("Incomplete: the revision breaks off")
-    assert paragraphs_without(body, "deletion")[1:4] == [revised, C, D]
+    assert paragraphs_without(body, "deletion")[1:4] == [f"{revised} {B}", C, D]
     assert paragraphs_without(body, "insertion")[1:5] == [A, B, C, D]

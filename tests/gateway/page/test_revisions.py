@@ -45,27 +45,27 @@ def test_wherever_a_revision_is_cut_it_strikes_only_what_the_whole_one_does() ->
         assert set(struck(cut_off(FEES + REST, new[:end]))) <= {" monthly"}, new[:end]
 
 
-def test_a_cut_off_revision_strikes_a_sentence_that_it_has_passed() -> None:
-    found = cut_off(FEES + REST, f"{FEES} Either side may end this agreement on notice in wri")
-    assert [text.strip(" .") for text in struck(found)] == ["Late sums bear interest"]
-    assert found.unreached == "ting. No set-off applies."
+def test_a_cut_off_revision_keeps_a_sentence_that_it_has_passed_and_may_be_moving() -> None:
+    written = " Either side may end this agreement on notice in wri"
+    found = cut_off(FEES + REST, FEES + written)
+    assert (struck(found), found.unreached, found.unplaced) == ([], REST, written)
 
 
 @pytest.mark.parametrize("ending", ["none yet", "cancelled", "length", "stop string", "the models'"])
 async def test_only_the_models_own_ending_deletes_the_rest(rig: Rig, tmp_path: Path, ending: str) -> None:
     await serve_chat(rig, tmp_path)
-    encode, text = rig.puppet.tokenizer.encode, f"{YEARLY} Late sums"
+    encode, text = rig.puppet.tokenizer.encode, f"{YEARLY} Late sums bear interest. Either side"
     body = {
         "messages": msgspec.to_builtins(lay_out("revise", FEES + REST, "Make it yearly")),
         "max_tokens": len(encode(text)) - len(encode("")) if ending == "length" else None,
-        "stop": " bear",
+        "stop": " may",
     }
     session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]
     whole = ending == "the models'"
-    await write(rig, session, text + " bear" * (ending == "stop string"), ends=whole)
+    await write(rig, session, text + " may" * (ending == "stop string"), ends=whole)
     if ending == "cancelled":
         await rig.user.call("POST", f"/v1/sessions/{session}/cancel")
-    rest = REST.removeprefix(" Late sums")
+    rest = REST.removeprefix(" Late sums bear interest. Either side")
     found = msgspec.convert(await rig.user.get(f"/v1/sessions/{session}/redline"), Redline)
     assert (struck(found), found.unreached) == (([" monthly", rest], "") if whole else ([" monthly"], rest))
     async with rig.user.request("GET", f"/v1/sessions/{session}/export.docx?tracked=1") as response:
@@ -87,16 +87,18 @@ async def test_a_long_clause_is_revised_stopped_and_finished(page: Page, rig: Ri
     first = await press(page, "Start drafting")
     needed = len(rig.puppet.tokenizer.encode(FEES + rest))
     assert (await rig.store.sessions.get(first)).settings.max_tokens > needed > 512
-    await write(rig, first, f"{YEARLY} Item 0")
+    await write(rig, first, f"{YEARLY} Item 0 is due. Item 1")
     await button(page, "Stop").click()
-    await expect(page.locator("#unreached")).to_have_text(rest.removeprefix(" Item 0"))
+    await expect(page.locator("#unreached")).to_have_text(rest.removeprefix(" Item 0 is due. Item 1"))
     await expect(page.locator("#redline del")).to_have_text([" monthly"])
 
     await button(page, "Revise this clause").click()
     await expect(page.locator("[name=precedent]")).to_have_value(YEARLY + rest)
     await page.go_back()
     await button(page, "Edit and continue").click()
-    await write(rig, await press(page, "Continue drafting"), rest.removeprefix(" Item 0"), ends=True)
+    await write(
+        rig, await press(page, "Continue drafting"), rest.removeprefix(" Item 0 is due. Item 1"), ends=True
+    )
     await expect(page.locator("#draft-state")).to_have_text("Complete")
     await expect(page.locator("#redline")).to_contain_text("Item 129 is due.")
     await expect(page.locator("#redline del")).to_have_text([" monthly"])

@@ -41,6 +41,13 @@ REVISIONS = {
     "a sentence split": [A, B, C.replace(", and title", ". Title"), *SENTENCES[3:]],
     "a sentence cut short": [A, B, C.partition(",")[0] + ".", G, H],
     "two sentences joined": [A, B, C, f"{D[:-1]}, and i{E[1:]}", F, G, H],
+    "a sentence moved up": [A, G, B, C, D, E, F, H],
+    "a sentence moved to the end": [A, *SENTENCES[2:], B],
+    "a sentence changed and moved up": [A, G.replace("reputable", "solvent"), B, C, D, E, F, H],
+    "a sentence wholly reworded": [A, "Packing is for the Supplier's account.", *SENTENCES[2:]],
+    "an addition like a later sentence": [A, F.replace("assign", "vary"), *SENTENCES[1:]],
+    "an addition like the last sentence": [*SENTENCES[:-1], H.replace("termination", "expiry"), H],
+    "two additions like the next two": [A, *(x.replace("Goods", "Spares") for x in (B, C)), *SENTENCES[1:]],
 }
 
 
@@ -65,7 +72,6 @@ def test_no_stop_doubles_drops_or_glues_text(revision: str, gap: str) -> None:
             assert least <= got.count(phrase) <= most, (phrase, new[:end], accepted)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-42: so far, a move reads like a drop")
 def test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other() -> None:
     assert all(sentence in cut_off(CLAUSE, f"{A} {G} {B[:20]}").accepted() for sentence in SENTENCES)
 
@@ -75,13 +81,11 @@ def test_a_stop_just_after_a_sentence_was_moved_up_strikes_no_other() -> None:
     [F.replace("assign", "vary"), B.replace("pack", "carry")],
     ids=["like a later one", "like the next"],
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-62: an addition reads like a change")
 def test_a_stop_just_after_an_added_sentence_strikes_no_other(added: str) -> None:
     accepted = cut_off(CLAUSE, f"{A} {added}").accepted()
     assert [sentence for sentence in SENTENCES if sentence not in accepted] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-62: an addition reads like a change")
 @pytest.mark.parametrize(
     "added",
     [B.replace("pack", "carry")[:60], A.replace("Buyer", "Supplier").replace("Supplier", "Buyer", 1)],
@@ -90,6 +94,15 @@ def test_a_stop_just_after_an_added_sentence_strikes_no_other(added: str) -> Non
 def test_an_unfinished_or_mirrored_addition_strikes_nothing(added: str) -> None:
     assert B in cut_off(CLAUSE, f"{A} {added}").accepted()
     assert H in cut_off(f"{A} {H}", f"{A} {added}").accepted()
+
+
+def test_a_change_counts_from_the_end_of_the_next_sentence_that_is_unchanged() -> None:
+    new = CLAUSE.replace("thirty", "ten").replace(f"{B} ", f"{B.replace('good', 'best')} Crates are free. ")
+    shown = new.index(C) + len(C)
+    for end in range(len(new) + 1):
+        found = cut_off(CLAUSE, new[:end])
+        assert found.accepted() == (new if end >= shown else CLAUSE)
+        assert found.unplaced == ("" if end >= shown or CLAUSE.startswith(new[:end]) else new[:end])
 
 
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
@@ -122,7 +135,10 @@ async def test_an_export_keeps_every_blank_line(rig: Rig, tmp_path: Path) -> Non
 @NEEDS_BROWSER[1]
 @pytest.mark.parametrize(
     ("written", "clause"),
-    [(f"{A} {F} The", f"{A} {F} {G} {H}"), (f"{A} Neither party", CLAUSE)],
+    [
+        (f"{A} {B} Risk".replace("thirty", "ten"), CLAUSE.replace("thirty", "ten")),
+        (f"{A} Neither party", CLAUSE),
+    ],
     ids=["after a sentence", "after two words"],
 )
 async def test_copy_export_and_a_further_revision_have_the_same_clause(

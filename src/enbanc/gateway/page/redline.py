@@ -9,14 +9,12 @@ import msgspec
 
 from enbanc.domain.layouts import is_revision
 from enbanc.domain.session import Session
-from enbanc.gateway.page.reach import last_shared_sentence, sentence_bounds
+from enbanc.gateway.page.reach import settled
 
 _WORDS = re.compile(r"\s*(?:\w+|[^\w\s])|\s+")
 """Each has the space before it, so that a change does not leave stray spaces unchanged inside it."""
 _MOST_STEPS = 10_000_000
 """About a second's work. Comparing can take cubic time, on a long text that repeats itself."""
-_FIRM = 3
-"""So many words in a row, in a sentence that both texts have, are not the same by chance."""
 
 
 class Piece(msgspec.Struct):
@@ -34,7 +32,7 @@ class Redline(msgspec.Struct):
     unreached: str = ""
     """The end of the earlier clause, if the revision was cut off or stopped, or is not there yet."""
     unplaced: str = ""
-    """The text of the last part, if it is too unfinished to show which words it replaces or repeats."""
+    """The text of the last part, if the revision broke off before it showed which words that replaces."""
     unknown_placeholders: list[str] = []
     """Those of the whole clause, `unreached` included, for which no name is known."""
 
@@ -91,45 +89,9 @@ def _changes(old: list[str], new: list[str]) -> list[Piece]:
 
 
 def _broken_off(old: list[str], new: list[str]) -> Redline:
-    old_at, new_at = _joint(old, new)
+    old_at, new_at = settled(old, new)
     parts = _changes(old[:old_at], new[:new_at])
     unreached, last = "".join(old[old_at:]), "".join(new[new_at:])
     if unreached.startswith(last):
         return Redline([*parts, Piece("kept", last)], unreached.removeprefix(last))
     return Redline([*parts, Piece("inserted", last)], unreached, last if unreached.strip() else "")
-
-
-def _joint(old: list[str], new: list[str]) -> tuple[int, int]:
-    """The last places at which `old` can take over from `new`: within shared words, or between sentences."""
-    old_bounds, new_bounds = sentence_bounds(old), sentence_bounds(new)
-    theirs, ours = last_shared_sentence(old, new) or (range(0), range(0))
-    new_end = max(ours.stop, new_bounds[-1])
-    ahead = old[theirs.start : theirs.stop + 2 * (new_end - ours.start)]
-    old_at, new_at = _reached(ahead, new[ours.start : new_end])
-    old_at, new_at = theirs.start + old_at, ours.start + new_at
-    if old_at in old_bounds and old_at not in theirs:
-        return old_at, max(new_at, new_bounds[-1])
-    # A sentence that ends early may have been split. Its rest counts as dropped once another has ended.
-    if sum(bound > new_at for bound in new_bounds) > 1:
-        return next((bound for bound in old_bounds if bound > old_at), len(old)), new_bounds[-1]
-    return old_at, new_at
-
-
-def _reached(old: list[str], new: list[str]) -> tuple[int, int]:
-    """The end of the last words that two texts with one start surely share.
-
-    Words may match by chance far ahead. So each kept word speaks for going on, and each word that is dropped
-    with nothing in its place speaks against, though within a sentence only the first few do.
-    """
-    bounds, new_bounds = {*sentence_bounds(old), len(old)}, set(sentence_bounds(new))
-    total, best, places = 0, 0, (0, 0)
-    for change, old_from, old_to, new_from, new_to in _Matcher(old, new).get_opcodes():
-        written = new_to - new_from
-        if change == "equal":
-            total += written
-            if total > best and (written >= _FIRM or (old_to in bounds and new_to in new_bounds)):
-                best, places = total, (old_to, new_to)
-        else:
-            dropped = max(0, old_to - old_from - written)
-            total -= min(dropped, _FIRM) if bounds.isdisjoint(range(old_from + 1, old_to + 1)) else dropped
-    return places

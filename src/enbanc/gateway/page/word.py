@@ -78,7 +78,7 @@ def _warnings(clause: str, changes: Redline, unknown: Sequence[str]) -> Iterator
         place = f"after “{_last_words(clause)}”" if clause.strip() else "before its first word"
         yield f"Incomplete: the revision breaks off {place}. The rest is the earlier clause, unrevised."
     if unplaced := changes.unplaced.strip():
-        yield f"Its unfinished last words are left out: “{unplaced}”"
+        yield f"It is too early to tell what its last words replace, so they are left out: “{unplaced}”"
     if unknown:
         yield f"Replace before use: {', '.join(unknown)}. No name or detail is known for such a placeholder."
 

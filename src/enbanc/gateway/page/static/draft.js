@@ -135,7 +135,7 @@ export class Draft {
 
   async #showRedline(session, signal) {
     const { parts, unreached, unplaced } = (session.redline = await loadRedline(this.#api, session, signal));
-    byId("unplaced").textContent = unplaced.trim() && `Copy and Export leave out the unfinished “${unplaced.trim()}”.`;
+    byId("unplaced").textContent = unplaced.trim() && `It is too early to tell what its last words replace, so Copy and Export leave out “${unplaced.trim()}”.`;
     byId("redline").replaceChildren(...parts.map(({ kind, text }) => element(TAGS[kind], {}, text)));
     [byId("unreached").textContent, byId("unreached-box").hidden] = [unreached.trim(), !unreached.trim()];
     pointOut(session, byId("clause"), byId("made-up"), byId("unreached"));
