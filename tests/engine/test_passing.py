@@ -121,7 +121,6 @@ def test_with_little_room_and_long_prompts_every_session_ends_with_the_right_tex
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="STOP-48: a contract's turn has no bound but its own end")
 def test_a_contract_that_loses_its_room_in_mid_text_writes_again_within_a_minute():
     rig = limited(None)
     for user, name in enumerate("ab"):
@@ -132,3 +131,64 @@ def test_a_contract_that_loses_its_room_in_mid_text_writes_again_within_a_minute
     before = {name: len(tokens) for name, tokens in rig.written.items()}
     play(rig, round(60 / STEP_S))
     assert [name for name in "ab" if len(rig.written[name]) > before[name] > 0] == ["a", "b"]
+
+
+@pytest.fixture
+def quick_turns(monkeypatch):
+    """A turn lasts 40 rounds."""
+    monkeypatch.setattr(admission, "TURN_S", 40 * STEP_S)
+    monkeypatch.setattr(admission, "_NEXT_TURN_S", 4 * STEP_S)
+
+
+def longest_pauses(lanes, rounds):
+    """In rounds, of each session that is open at first."""
+    pauses = {(rig, name): 0 for rig in lanes.rigs for name in rig.engine.states.entries}
+    for _ in rounds:
+        lanes.play(1)
+        for rig, name in pauses:
+            pauses[rig, name] = max(pauses[rig, name], round((rig.now - rig.moved_at[name]) / STEP_S))
+    return sorted(pauses.values())
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_contracts_that_do_not_fit_together_take_turns_and_keep_their_texts(count, quick_turns):
+    lanes, asked = Lanes(count), {}
+    for user, name in enumerate("abc"):
+        asked[rig, name] = begin(rig := lanes.rigs[user % count], name, 1500 + user, 130, user=user)
+        lanes.play(3)
+    assert longest_pauses(lanes, range(300))[-1] < 140  # three turns, since lanes alternate
+    lanes.play(150)
+    assert [rig.written[name] for rig, name in asked] == [rig.expected(*x) for x in asked.values()]
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_no_more_contracts_give_way_than_the_waiter_needs(count, quick_turns):
+    lanes = Lanes(count)
+    for user in range(4):
+        begin(lanes.rigs[0], str(user), 400, user=user)
+    lanes.play(55)
+    begin(lanes.rigs[-1], "waiter", 600, user=9)
+    pauses = longest_pauses(lanes, range(30))
+    assert lanes.rigs[-1].written["waiter"]
+    assert pauses.count(0) == 2
+
+
+def test_a_users_short_drafts_do_not_cost_her_contract_its_turn(quick_turns):
+    lanes = Lanes(1)
+    for user, name in enumerate("ab"):
+        begin(rig := lanes.rigs[0], name, 1200, user=user)
+    for number in range(25):
+        begin(rig, str(number), 5, 6, user=1)
+        lanes.play(3)
+    assert rig.written["b"]
+
+
+def test_a_contract_writes_for_twice_as_long_as_it_took_to_read(quick_turns):
+    rig = limited(WHOLE)
+    for user, name in enumerate("ab"):
+        begin(rig, name, 1500, user=user)
+    for _ in range(50):
+        rig.step()
+    play(rig, 120)
+    assert running(rig) == ["b"]
+    assert len(rig.written["a"]) >= 100

@@ -438,6 +438,7 @@ class Engine:
             if redrawing := entry.redraws > 0:
                 run = run._replace(tokens=[first])
         entry.tokens += run.tokens
+        entry.wrote_at = min(entry.wrote_at, now)
         if len(entry.tokens) - entry.prompt == entry.settings.max_tokens:
             self._move(entry, Event.CLOSED)
         elif redrawing:
@@ -480,7 +481,7 @@ class Engine:
         for entry in self._admission.crowded_out():
             self._move(entry, Event.GAVE_WAY)
         self._seat(now)
-        if finished := self._admission.turns_over():
+        if finished := self._admission.turns_over(now):
             for entry in finished:
                 self._move(entry, Event.GAVE_WAY)
             self._seat(now)

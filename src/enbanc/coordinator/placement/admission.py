@@ -22,6 +22,10 @@ LONG_LIST = 1024
 """Sessions with a larger `k` take turns."""
 LEAST_TURN = 256
 """Tokens that a session may write before it gives way to those that await room."""
+TURN_S, _TURN_PER_READ = 30.0, 2
+"""However little it has grown, it may write only for so long, or for that multiple of its reading's time."""
+_NEXT_TURN_S = 2.0
+"""Turns run out this far apart, so that the servers can say whether one more is needed."""
 
 
 class Admission:
@@ -40,6 +44,7 @@ class Admission:
         """The firm whose room the last admission ran out of."""
         self._clearing: set[Place] = set()
         """The servers without a lease at which ending turns would let the first waiter in."""
+        self._next_turn_at = -math.inf
         self.tenancy = Tenancy()
 
     def admit(self, now: float) -> Iterator[tuple[Entry, Room]]:
@@ -58,7 +63,7 @@ class Admission:
             held[entry.user] += len(entry.tokens)
         long_lists = any(_long_list(entry) for queue in queues.values() for entry in queue)
         entries = sum(map(_long_list, self._seated())) if long_lists else 0
-        turns = sorted((held[user], queue[0].order, user) for user, queue in queues.items())
+        turns = sorted(_turn(queue[0], held) for queue in queues.values())
         too_long = math.inf
         while turns:
             queue = queues[user := heapq.heappop(turns)[2]]
@@ -81,7 +86,7 @@ class Admission:
                 queues[user] = queue = deque(each for each in queue if len(each.tokens) < too_long)
                 self._counters["space_waits"] += self._turn_away(longer, Event.NO_ROOM, now)
             if queue:
-                heapq.heappush(turns, (held[user], queue[0].order, user))
+                heapq.heappush(turns, _turn(queue[0], held))
 
     def crowded_out(self) -> list[Entry]:
         """The sessions that must give way because they have outgrown a server, or lost another.
@@ -94,7 +99,7 @@ class Admission:
         seated = sorted(self._seated(), key=lambda x: (len(x.arrival.prefix) / len(x.tokens), -x.order))
         return [entry for entry in seated if entry.slot is not None and room.relieve(entry.slot)]
 
-    def turns_over(self) -> list[Entry]:
+    def turns_over(self, now: float) -> list[Entry]:
         """The sessions that must give way because that lets a waiter in, of this lane or another.
 
         Usually the prefix cache still has their texts when they return. None goes before it has written.
@@ -103,13 +108,25 @@ class Admission:
             return []
         seated, tenancy = self._seated(), self.tenancy
         tenancy.total, tenancy.lasting = sum(len(entry.tokens) + DRAFTS for entry in seated), {}
+        if (tenancy.pressed or self.full_firm is not None) and now >= self._next_turn_at:
+            self._call_time(seated, now)
         if not (tenancy.pressed or self._clearing):
             return []
         room, clearing = self._room(), self._clearing | tenancy.clearing
         lasting = room.used_without(self._yielding())
         tenancy.lasting = {at: int(lasting[at]) for at in tenancy.leases}
         over = [x for x in seated if x.slot is not None and _must_yield(x) and clearing & room.homes(x.slot)]
-        return over if all(len(entry.tokens) > len(entry.arrival.prefix) for entry in over) else []
+        if not all(len(entry.tokens) > len(entry.arrival.prefix) for entry in over):
+            return []
+        if any(entry.out_of_time for entry in over):  # or they would at once push out the rest
+            self._next_turn_at = now + TURN_S
+        return over
+
+    def _call_time(self, seated: list[Entry], now: float) -> None:
+        """On one session only: the longest of those that have had theirs."""
+        if due := [entry for entry in seated if _is_due(entry, now)]:
+            max(due, key=lambda entry: len(entry.tokens)).out_of_time = True
+            self._next_turn_at = now + _NEXT_TURN_S
 
     def _yielding(self) -> list[int]:
         return [entry.slot for entry in self._seated() if entry.slot is not None and _must_yield(entry)]
@@ -156,9 +173,21 @@ def _places(servers: Flags) -> set[Place]:
 
 
 def _must_yield(entry: Entry) -> bool:
-    """A turn is over once the session has doubled, which bounds what is read again."""
+    """A turn is over once the session has doubled or is out of time. Either bounds what is read again."""
     began_with = len(entry.arrival.prefix)
-    return entry.borrows or len(entry.tokens) >= began_with + max(began_with, LEAST_TURN)
+    return entry.borrows or entry.out_of_time or len(entry.tokens) >= began_with + max(began_with, LEAST_TURN)
+
+
+def _is_due(entry: Entry, now: float) -> bool:
+    """Whether its time is up. However slow the firms are, reading takes at most a third of a turn."""
+    turn_s = max(TURN_S, _TURN_PER_READ * (entry.wrote_at - entry.since))
+    return now >= entry.wrote_at + turn_s and not _must_yield(entry)
+
+
+def _turn(entry: Entry, held: Counter[int]) -> tuple[int, int, int]:
+    """The lowest goes first. To hold less than she asks for is free, or drafts could starve her contract."""
+    own = held[entry.user]
+    return own * (own >= len(entry.tokens)), entry.order, entry.user
 
 
 def _long_list(entry: Entry) -> int:

@@ -107,7 +107,11 @@ class Entry:
     slot: int | None = None
     order: int = 0
     """Its place in the queue while it waits, and among the admissions while it runs."""
+    since: float = 0.0
     until: float = math.inf
+    """When it came to its state, and when that times out."""
+    wrote_at: float = math.inf
+    """When it had the first token of its present turn."""
     has_waited: bool = False
     servers: bytes = b""
     """Until it is first seated: those that gave its last token under another owner, one of each firm."""
@@ -120,6 +124,8 @@ class Entry:
     has_run: bool = False
     borrows: bool = False
     """Whether it passed a session that awaits room, and so has no turn of its own."""
+    out_of_time: bool = False
+    """Whether its turn has run out."""
 
     @property
     def is_interrupted(self) -> bool:
@@ -172,6 +178,7 @@ class States:
         if (state in WAITING) != (entry.state in WAITING):
             entry.order = next(self._orders)
         entry.state, entry.until = state, now + LASTS_S.get(state, math.inf)
+        entry.since, entry.wrote_at, entry.out_of_time = now, math.inf, False
         if state is State.CLOSED:
             del self.entries[entry.session]
         else:
