@@ -192,3 +192,20 @@ def test_a_contract_writes_for_twice_as_long_as_it_took_to_read(quick_turns):
     play(rig, 120)
     assert running(rig) == ["b"]
     assert len(rig.written["a"]) >= 100
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_bulk_work_ends_no_turn_and_gets_room_after_the_lawyers(count, quick_turns):
+    lanes = Lanes(count)
+    first, clerk, second = (lanes.rigs[at % count] for at in range(3))
+    begin(first, "first", 1500, 100, user=1)
+    lanes.play(5)
+    begin(clerk, "bulk", 1500, 5, user=2, bulk=True)
+    lanes.play(80)
+    begin(second, "second", 1500, 20, user=3)
+    while len(first.written["first"]) + len(second.written["second"]) < 120:
+        assert not clerk.written["bulk"]
+        assert first.now < 150 * STEP_S
+        lanes.play(1)
+    lanes.play(10)
+    assert len(clerk.written["bulk"]) == 5

@@ -33,9 +33,9 @@ def limited(*budgets, weights=(1,), **options):
     return rig
 
 
-def begin(rig, name, size, max_tokens=3000, user=0):
+def begin(rig, name, size, max_tokens=3000, user=0, **options):
     request = [1, *[7] * (size - 1)], Settings(seed=len(name) + size, max_tokens=max_tokens, ignore_eos=True)
-    rig.engine.open(name, request[0], 0, request[1], rig.now, user=user)
+    rig.engine.open(name, request[0], 0, request[1], rig.now, user=user, **options)
     return request
 
 

@@ -255,6 +255,7 @@ class OwnedSessions:
             user=user,
             servers=servers,
             charged=charged,
+            bulk=session.bulk,
         )
         self.sharing.opened(session, draft.panel, tokens)
 

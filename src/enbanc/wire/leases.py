@@ -38,6 +38,8 @@ class Claim(msgspec.Struct, frozen=True, tag=40):
     """While its lease is `pressed`: what its homes would take there without those whose turns are over."""
     total: _Count = 0
     """Roughly, of all its open sessions. Its homes and copies at one server can come to no more."""
+    bulk: bool = False
+    """Whether the session that is next is bulk work, which goes last and ends no turn."""
 
 
 class Lease(msgspec.Struct, frozen=True, tag=41):

@@ -29,6 +29,7 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
     order = sorted(tenants, key=lambda feed: tenants[feed].claim.ticket)
     claims, fill = {feed: tenants[feed].claim for feed in order}, int(FILL * whole)
     waiting = [feed for feed in order if claims[feed].wanted and not claims[feed].stuck]
+    waiting.sort(key=lambda feed: claims[feed].bulk)
     kept: dict[int, int] = {}
     granted: dict[int, int] = {}
 
@@ -45,7 +46,7 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
         if taken() and taken() + claims[feed].wanted > fill:
             break
         granted[feed] = claims[feed].wanted
-    blocked = waiting[len(granted) :]
+    blocked = [feed for feed in waiting[len(granted) :] if not claims[feed].bulk]
     lasting = sum(granted.values()) + sum(_lasting(held, claims[feed]) for feed, held in kept.items())
     suffices = not (blocked and lasting) or lasting + claims[blocked[0]].wanted <= fill
     loans, lent, free = dict.fromkeys(order, 0), 0, fill - taken()

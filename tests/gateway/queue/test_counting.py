@@ -29,6 +29,30 @@ def test_bulk_work_that_is_held_back_gives_its_places_to_a_lawyer() -> None:
     assert gate.review(0, held, [], {each.id for each in held}, lambda _: True) == (lawyer, held)
 
 
+def test_bulk_work_gets_nothing_while_a_lawyer_awaits_a_firms_room() -> None:
+    gate, bulk, lawyer = (
+        Model().gate,
+        rows(range(1, 2), tier=Tier.BULK, owner="c"),
+        rows(range(2, 3), owner="c"),
+    )
+    assert gate.review(0, bulk + lawyer, [], (), lambda _: True) == ([], [])
+    gate.waiters.renew(0, more := rows(range(3, 4), tier=Tier.BULK), to_the_end=True)
+    assert gate.review(1, bulk + lawyer, [], (), lambda _: True, {lawyer[0].id}) == ([], bulk)
+    assert gate.prospect(rows(range(4, 5), tier=Tier.BULK)[0])
+    assert gate.review(2, lawyer, [], (), lambda _: True) == (more, [])
+
+
+def test_sessions_that_await_room_hold_no_place_and_only_shorter_ones_join_many() -> None:
+    model = Model(idle_s=0.1, token_s=1e-6)
+    writer = model.submit(length=8000)
+    model.run(30)
+    gate, owned = model.gate, [replace(each, unread=3900) for each in rows(range(10, 26), "ada", owner="c")]
+    longer, drafts = [replace(each, unread=3950) for each in rows(range(30, 40))], rows(range(40, 43), "ada")
+    gate.waiters.renew(0, longer + drafts, to_the_end=True)
+    moves = gate.review(model.now + 0.25, [writer.row, *owned], [], (), lambda _: True, {x.id for x in owned})
+    assert moves.start == drafts
+
+
 def test_sessions_that_await_a_firm_hold_no_place_and_count_in_the_queue() -> None:
     gate, paused = Model(max_sessions=3).gate, rows(range(1, 4), "ada", roster="old", owner="c")
     new = rows(range(9, 10))

@@ -180,6 +180,7 @@ class Engine:
         user: int = 0,
         servers: bytes = b"",
         charged: bool = False,
+        bulk: bool = False,
     ) -> None:
         """Go on from `prefix`: the prompt and `done` written tokens, the last of them from `servers`.
 
@@ -187,7 +188,7 @@ class Engine:
         """
         self.close(session)
         if done < settings.max_tokens:
-            entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user)
+            entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user, bulk)
             entry.servers, entry.charged = servers, charged or done > 0
             self._rebuild(entry)
             self.states.add(entry, self._now)

@@ -51,6 +51,7 @@ class Admission:
         """The sessions that may run, each with the room that it must be given before the next is asked for.
 
         They go in order of arrival, except that where room is limited the user who holds least goes first.
+        Bulk work goes last, and ends no turn.
         Others may pass one that does not fit, but only borrow their room, so a long one cannot starve.
         One that was interrupted is not new, so it goes on whatever its user owes.
         """
@@ -66,7 +67,7 @@ class Admission:
         turns = sorted(_turn(queue[0], held) for queue in queues.values())
         too_long = math.inf
         while turns:
-            queue = queues[user := heapq.heappop(turns)[2]]
+            queue = queues[user := heapq.heappop(turns)[-1]]
             if all(len(each.tokens) >= too_long and each.state is not State.QUEUED for each in queue):
                 continue  # None of hers can start, and all have been told why.
             if not queue[0].is_interrupted and self._over_share(user):
@@ -108,10 +109,10 @@ class Admission:
             return []
         seated, tenancy = self._seated(), self.tenancy
         tenancy.total, tenancy.lasting = sum(len(entry.tokens) + DRAFTS for entry in seated), {}
-        if (tenancy.pressed or self.full_firm is not None) and now >= self._next_turn_at:
-            self._call_time(seated, now)
-        if not (tenancy.pressed or self._clearing):
+        if not tenancy.pressed:
             return []
+        if now >= self._next_turn_at:
+            self._call_time(seated, now)
         room, clearing = self._room(), self._clearing | tenancy.clearing
         lasting = room.used_without(self._yielding())
         tenancy.lasting = {at: int(lasting[at]) for at in tenancy.leases}
@@ -136,19 +137,21 @@ class Admission:
         if (full_firm := room.full_firm(size := len(entry.tokens))) is None or self.full_firm is not None:
             return full_firm is None
         self.full_firm = full_firm
-        self._ask_for(size, room)
-        self._clearing = _places(self._room().freed_by(self._yielding(), size)) - self.tenancy.leases.keys()
+        self._ask_for(size, room, bulk=entry.bulk)
+        freed = self._room().freed_by([] if entry.bulk else self._yielding(), size)
+        self._clearing = _places(freed) - self.tenancy.leases.keys()
         room.borrow(self._clearing | self.tenancy.clearing)
         if room.full_firm(size) is None:  # It passes another lane's waiter.
             return True
         room.keep_for(size)
         return False
 
-    def _ask_for(self, size: int, room: Room) -> None:
+    def _ask_for(self, size: int, room: Room, *, bulk: bool) -> None:
         """Of every firm, since one that has room now may give it away while another is making it."""
         queue = (*self._states[State.QUEUED].values(), *self._states[State.AWAITING_ROOM].values())
         suitable = _places(room.suitable(size))
-        self.tenancy.want(size + DRAFTS, sum(len(entry.tokens) + DRAFTS for entry in queue), suitable)
+        queued = sum(len(entry.tokens) + DRAFTS for entry in queue)
+        self.tenancy.want(size + DRAFTS, queued, suitable, bulk=bulk)
 
     def _room(self) -> Room:
         return self._dispatch.room().under(self.tenancy.leases)
@@ -184,10 +187,10 @@ def _is_due(entry: Entry, now: float) -> bool:
     return now >= entry.wrote_at + turn_s and not _must_yield(entry)
 
 
-def _turn(entry: Entry, held: Counter[int]) -> tuple[int, int, int]:
+def _turn(entry: Entry, held: Counter[int]) -> tuple[bool, int, int, int]:
     """The lowest goes first. To hold less than she asks for is free, or drafts could starve her contract."""
     own = held[entry.user]
-    return own * (own >= len(entry.tokens)), entry.order, entry.user
+    return entry.bulk, own * (own >= len(entry.tokens)), entry.order, entry.user
 
 
 def _long_list(entry: Entry) -> int:

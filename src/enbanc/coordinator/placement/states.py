@@ -98,6 +98,7 @@ class Entry:
     started: float
     audit: bool
     user: int
+    bulk: bool = False
     tagged: Tagged | None = None
     key: int = 0
     """With tags, what chooses its homes."""

@@ -17,13 +17,16 @@ class Tenancy:
         self._ticket, self._last = (0, secrets.randbits(61)), 0
         self._wanted = self._queued = 0
         self._suitable: set[Place] = set()
+        self._bulk = False
         self.total = 0
         self.lasting: dict[Place, int] = {}
         """As in `Claim`."""
 
     @property
     def pressed(self) -> bool:
-        return any(lease and lease.pressed for lease in self.leases.values())
+        """Whether a lawyer awaits room, in this lane or another."""
+        ours = self._wanted > 0 and not self._bulk
+        return ours or any(lease and lease.pressed for lease in self.leases.values())
 
     @property
     def clearing(self) -> set[Place]:
@@ -33,9 +36,9 @@ class Tenancy:
     def hear(self, place: Place, lease: Lease) -> None:
         self.leases[place], self._last = lease, max(self._last, lease.last)
 
-    def want(self, size: int, queued: int, suitable: set[Place]) -> None:
+    def want(self, size: int, queued: int, suitable: set[Place], *, bulk: bool = False) -> None:
         """A session of this size awaits room, which any of the `suitable` servers could have."""
-        self._wanted, self._queued, self._suitable = size, queued, suitable
+        self._wanted, self._queued, self._suitable, self._bulk = size, queued, suitable, bulk
 
     def served(self) -> None:
         """A session has started, so the next goes behind every lane that is known to wait."""
@@ -46,4 +49,4 @@ class Tenancy:
         lease = self.leases.get(place)
         step = max(lease.whole // _STEPS, 1) if lease else 1
         lasting = self.lasting.get(place) if lease and lease.pressed else None
-        return Claim(lane, self._ticket, *sizes, stuck, lasting, -(-self.total // step) * step)
+        return Claim(lane, self._ticket, *sizes, stuck, lasting, -(-self.total // step) * step, self._bulk)

@@ -151,6 +151,7 @@ class Admission:
             (Reader(x.firm, x.server, x.read - x.read_apart, x.token_s) for x in servers.values()),
             resting.union(*(status.paused for status in statuses)),
             lambda roster: self._feeds.absent(roster) == [],
+            {name for status in statuses for name, each in status.queue.items() if each.lacks_room},
         )
         held_s = time.monotonic() - began
         await self._carry_out(moves)

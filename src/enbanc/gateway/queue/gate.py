@@ -5,6 +5,7 @@ the whole cluster while no lawyer writes, a sliver while any does, and nothing w
 """
 
 import math
+from bisect import bisect_right, insort
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -40,7 +41,8 @@ _LENIENCE = 0.88
 _STALL_S = 5.0
 """After so long with no commit something was away, and the time says nothing of the speed."""
 _MOST_HELD_BACK = 16
-"""While coordinators hold back so many of a user's sessions, her others of that band wait in the store."""
+"""While coordinators hold back so many of a user's sessions, her others of that band wait in the store.
+So does a session while so many that are no longer await room."""
 _OVERDUE = 5
 """No wait is promised once a line has stood for this multiple of the time that a place should take."""
 
@@ -74,6 +76,10 @@ def _short(session: Open) -> int:
     return session.unread * (session.unread < _LONG)
 
 
+def _size(session: Open) -> int:
+    return session.warm + session.unread + session.count
+
+
 @dataclass
 class _Band:
     line: Line
@@ -83,6 +89,8 @@ class _Band:
     """Those that have an owner, on a roster that is served. Every other open session waits."""
     resting: Counter[str] = field(default_factory=Counter)
     """By user, those of them that take none of the firms' time just now."""
+    cramped: list[int] = field(default_factory=list)
+    """The sizes, in order, of those that take none because they await a firm's room."""
     unserved: Counter[str] = field(default_factory=Counter)
     """By user, those that wait for a firm and are not among the `Waiters`."""
     unread: int = 0
@@ -105,16 +113,23 @@ class _Band:
         return len(self.line) - self.started + self.newcomers.total()
 
     @property
+    def is_kept_waiting(self) -> bool:
+        return bool(self.cramped or self.waiting)
+
+    @property
     def active(self) -> int:
-        return len(self.running) - self.resting.total()
+        return len(self.running) - self.resting.total() - len(self.cramped)
 
     @property
     def lent(self) -> int:
         """The places of long prompts that queue at the firms. Short ones may use them meanwhile."""
         return max(self.long_reads - LEAST_SESSIONS, 0)
 
-    def add(self, session: Open, *, rests: bool = False) -> None:
+    def add(self, session: Open, *, rests: bool = False, cramped: bool = False) -> None:
         self.running.append(session)
+        if cramped:
+            insort(self.cramped, _size(session))
+            return
         if rests:
             self.resting[session.user] += 1
             return
@@ -182,7 +197,7 @@ class Gate:
     def prospect(self, session: Open) -> Position | None:
         """Where a new session would wait, and how long if nobody else came. None if it could start."""
         band = self._band(session)
-        behind = band.contended or (band is self._bulk and self._lawyers.waiting)
+        behind = band.contended or (band is self._bulk and self._lawyers.is_kept_waiting)
         if not behind and self._is_due(band, session) and self._fits(band, session):
             return None
         ahead = band.line.ahead_of_new(session)[0]
@@ -227,13 +242,13 @@ class Gate:
         self._flooders.add(user)
         return replace(session, tier=Tier.FLOOD)
 
-    def _add(self, session: Open, *, rests: bool = False) -> None:
+    def _add(self, session: Open, *, rests: bool = False, cramped: bool = False) -> None:
         band = self._band(session)
         if session.owner is None:
             band.newcomers[session.user] += 1
             band.contended |= self._is_due(band, session)
         else:
-            band.add(session, rests=rests)
+            band.add(session, rests=rests, cramped=cramped)
 
     @property
     def crowded(self) -> bool:
@@ -247,10 +262,11 @@ class Gate:
         readers: Iterable[Reader],
         resting: Container[str],
         is_served: Callable[[str], bool],
+        cramped: Container[str] = (),
     ) -> Moves:
         """`sessions` are all that have an owner, and any that wait and may be missing from `waiters`.
 
-        Those that are `resting` take none of the firms' time.
+        Those that are `resting` take none of the firms' time, and the `cramped` await a firm's room.
         """
         binds = (self._bulk if self._is_quiet else self._lawyers).contended
         self._flooders = self.waiters.flooders() | {x.user for x in sessions if x.tier == Tier.FLOOD}
@@ -265,7 +281,7 @@ class Gate:
         self._lawyers, self._bulk = (_Band(band.line, self._nobody) for band in (self._lawyers, self._bulk))
         for session in sessions:
             if session.roster in served:
-                self._add(session, rests=session.id in resting)
+                self._add(session, rests=session.id in resting, cramped=session.id in cramped)
             elif session.owner and not served:  # Nobody could use its place, and our news may be late.
                 self._add(session, rests=True)
             else:
@@ -276,18 +292,19 @@ class Gate:
                 band.paused = self.waiters.line((), self._flooders, rosters - served, bulk=bulk)
         if self._bulk_debt and (token_s := self._forecast.token_s):
             self._bulk_debt -= self._tuning.bulk_share * (now - self._now) / token_s
-        self._learn(now, owned, readers, resting if served else {x.id for x in owned}, binds=binds)
+        idle = {x.id for x in owned if not served or x.id in resting or x.id in cramped}
+        self._learn(now, owned, readers, idle, binds=binds)
         if self._lawyers.running or self._lawyers.waiting:
             self._lawyer_at = now
         if len(self._lawyers.running) <= LEAST_SESSIONS and not self._lawyers.waiting:
             self._idle_at = now
         self._queued_at = min(self._queued_at, now) if self.waiting else math.inf
-        stop = self._make_way(resting)
+        stop = self._make_way(resting, cramped)
         self._bulk_debt = (
             0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread + self._bulk.long_unread)
         )
         start = self._call(self._lawyers)
-        start += [] if self._lawyers.waiting else self._call(self._bulk)
+        start += [] if self._lawyers.is_kept_waiting else self._call(self._bulk)
         self._moved_at = now if start or not self.waiting else min(self._moved_at, now)
         return Moves(start, stop)
 
@@ -351,15 +368,15 @@ class Gate:
         places = min(max(forecast.output / forecast.aim, self._trials.places), most) if forecast.aim else most
         return math.ceil(self._tuning.bulk_share * places)
 
-    def _make_way(self, resting: Container[str]) -> list[Open]:
+    def _make_way(self, resting: Container[str], cramped: Container[str]) -> list[Open]:
         """Those that rest go first, then those that have written least. A few too many are left to end."""
-        places, bulk = 0 if self._lawyers.waiting else self._bulk_places(), self._bulk
+        places, bulk = 0 if self._lawyers.is_kept_waiting else self._bulk_places(), self._bulk
         if len(bulk.running) <= 1.5 * places:
             return []
-        running = sorted(bulk.running, key=lambda session: (session.id in resting, -session.count))
+        running = sorted(bulk.running, key=lambda x: (x.id in resting or x.id in cramped, -x.count))
         self._bulk = _Band(bulk.line, bulk.paused, unserved=bulk.unserved, newcomers=bulk.newcomers)
         for session in running[: int(places)]:
-            self._bulk.add(session, rests=session.id in resting)
+            self._bulk.add(session, rests=session.id in resting, cramped=session.id in cramped)
         return running[int(places) :]
 
     def _call(self, band: _Band) -> list[Open]:
@@ -386,7 +403,8 @@ class Gate:
 
     def _is_due(self, band: _Band, session: Open) -> bool:
         """Whether it needs only a free place."""
-        return session.unread < self._longest(band) and band.resting[session.user] < _MOST_HELD_BACK
+        ahead = max(band.resting[session.user], bisect_right(band.cramped, _size(session)))
+        return session.unread < self._longest(band) and ahead < _MOST_HELD_BACK
 
     def _longest(self, band: _Band) -> float:
         """Only a session with less than this to read may start, and it passes those that have more.
