@@ -18,7 +18,6 @@ LIMITS: dict[str, Callable[[int], float]] = {
     "links": lambda sessions: max(1, sessions / 40),
 }
 """How many times as long a token takes as on an idle cluster."""
-MISSED = {("latency", 5, 80), ("compute", 5, 80), ("compute", 12.5, 80)}
 
 
 class Noisy(Model):
@@ -60,16 +59,14 @@ def best_fixed_output(limit: str, idle_speed: float) -> float:
 @pytest.mark.parametrize("idle_speed", [2, 5, 9, 12.5, 14, 20, 50])
 @pytest.mark.parametrize("limit", LIMITS)
 def test_the_gate_writes_nine_tenths_of_what_the_best_fixed_limit_would(
-    limit: str, idle_speed: float, first_arrivals_s: int, request: pytest.FixtureRequest
+    limit: str, idle_speed: float, first_arrivals_s: int
 ) -> None:
-    if (limit, idle_speed, first_arrivals_s) in MISSED:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="STOP-41: a rush hides the idle speed"))
     model = Noisy(limit, idle_speed)
     model.press(20, first_arrivals_s)
     model.press(round(100 + 2000 / idle_speed))  # until those that came first have ended
     output, speed = model.press(800)
     assert output >= 0.9 * best_fixed_output(limit, idle_speed)
-    assert speed >= (0.9 if idle_speed > 11 else 0.8) * floor(idle_speed)  # The idle speed is only estimated.
+    assert speed >= 0.9 * floor(idle_speed)
 
 
 @pytest.mark.parametrize(("drafts", "idle_speed"), [(5, 5), (5, 12), (30, 2), (30, 12)])

@@ -7,9 +7,11 @@ limit stands only while it is shown to buy speed.
 What shows it is a comparison of speeds with fewer and with more sessions, which says how quick an idle
 cluster would be. The load often supplies one as it rises. Otherwise a *trial* holds the number of sessions
 for a moment, and then admits a quarter more. The gate's own shedding supplies none, since slowness causes it.
+One comparison is too noisy to give the figure, which comes from all that was seen since the cluster changed.
 """
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -29,9 +31,17 @@ _FIRST_REST_S, _RESTS_GROW, _LONGEST_REST_S = 8.0, 8, 600.0
 """Before a trial. Lawyers are never sent back, so one that fails slows the others until its sessions end."""
 _MILD = 1 / 4
 """The pace at which a rest passes while sessions have about the speed that is aimed for."""
-_FIRST_TRUST_S, _LONGEST_TRUST_S = 40.0, 3600.0
+_FIRST_TRUST_S, _LONGEST_TRUST_S = 40.0, 1200.0
 """A comparison lasts for the first, times the square of the ratio of its numbers of sessions.
 After one that showed little difference, the next in that overload lasts twice as long."""
+_ENOUGH_S, _MOST_WEIGHT_S = 14.0, 60.0
+"""A speed is known once it rests on the first. No number of sessions counts for more than the second."""
+_RECENT_S, _RECENT_TOKENS = 4.0, 10
+"""The present speed is taken over so long, and over at least so many tokens of each session."""
+_MOST_ERROR = 0.25
+"""Of a speed that rests on one second."""
+_FADING = 0.7
+"""What is left of the weight of all that was seen whenever a new comparison begins."""
 
 
 class Period(NamedTuple):
@@ -97,16 +107,66 @@ class _Spell:
         return _CLEARLY * self.speed * self.token_s < 1
 
 
+class _Curve:
+    """A token's time at each number of sessions."""
+
+    def __init__(self) -> None:
+        self._spells = defaultdict[int, _Spell](lambda: _Spell(30))
+
+    def add(self, period: Period) -> None:
+        self._spells[int(math.log(period.writing, _CLEARLY))].add(period)
+
+    def fade(self) -> None:
+        for at, spell in list(self._spells.items()):
+            spell.seconds = min(spell.seconds, _MOST_WEIGHT_S) * _FADING
+            if spell.seconds < 1 / 4:
+                del self._spells[at]
+
+    def rules_out(self, new: _Spell) -> bool:
+        """Whether the cluster has changed. More sessions neither quicken a token, nor write less in all."""
+        for old in self._spells.values():
+            if old.seconds >= _ENOUGH_S:
+                least, most = sorted((1, new.sessions / old.sessions))
+                if not least / _STEP < new.token_s / old.token_s < most * _STEP:
+                    return True
+        return False
+
+    def fit(self) -> tuple[float, float]:
+        """A token's time with no sessions, and how many seconds of measuring that directly it is worth.
+
+        It is by least squares. The curve may bend upwards, so the line goes through only as much as it
+        needs, and cannot overrule what fewer sessions clearly show.
+        """
+        weight = sessions = squares = times = products = idle_s = least_s = worth_s = 0.0
+        for count, (_, spell) in enumerate(sorted(self._spells.items())):
+            weight += (seconds := min(spell.seconds, _MOST_WEIGHT_S))
+            sessions += seconds * spell.sessions
+            squares += seconds * spell.sessions**2
+            times += seconds * spell.token_s
+            products += seconds * spell.sessions * spell.token_s
+            spread = weight * squares - sessions**2
+            slope = max(weight * products - sessions * times, 0) / spread if count else 0
+            idle_s = (times - slope * sessions) / weight
+            if (worth_s := spread / squares) > _ENOUGH_S:
+                break
+            if count:
+                least_s = max(least_s, idle_s - _MOST_ERROR * times / weight / math.sqrt(worth_s))
+        return max(idle_s, least_s), worth_s
+
+
 class Trials:
     def __init__(self, floor: float, wanted: float, most: int) -> None:
         self.places = 0.0
         self._floor, self._wanted, self._most = floor, wanted, most
-        self._recent = _Spell(4)
+        self._recent, self._curve = _Spell(_RECENT_S), _Curve()
         self._rest_s, self._trust_s, self._hold_s = _FIRST_REST_S, _FIRST_TRUST_S, _MEASURE_S
         self._forget()
 
     def _forget(self) -> None:
+        self._curve.fade()
         self._fewer, self._more, self._age_s = _Spell(30), _Spell(15), 0.0
+        self._is_known = False
+        """Whether former comparisons still say enough, although the last has expired."""
         self._trial = 0
         """How many ran when the present trial began."""
         self._mark, self._rested_s = (0.0, 0.0), 0.0
@@ -118,7 +178,9 @@ class Trials:
         """`binds` says that somebody waits for a place."""
         recent = self._recent
         recent.add(period)
+        recent.memory_s = max(_RECENT_S, _RECENT_TOKENS / recent.speed)
         self._compare(period, binds=binds)
+        self._curve.add(period)
         idle = self._idle_speed()
         aim = min(self._wanted, max(_OF_IDLE * idle, self._floor * (idle > _CLEARLY * self._floor)))
         if not binds:
@@ -140,7 +202,9 @@ class Trials:
 
     def _compare(self, period: Period, *, binds: bool) -> None:
         fewer, more = self._fewer, self._more
-        if fewer.is_measured and _CHANGED * self._recent.token_s < fewer.token_s:
+        is_quicker = fewer.is_measured and _CHANGED * self._recent.token_s < fewer.token_s
+        if is_quicker or self._curve.rules_out(self._recent):
+            self._curve = _Curve()
             self._forget()
         elif fewer.is_measured and period.writing > _CLEARLY * fewer.sessions:
             if not more.is_measured or _CLEARLY * period.writing > more.sessions:  # or the two would merge
@@ -151,24 +215,25 @@ class Trials:
             fewer.add(period)
         if self._more.is_measured:
             self._trial = 0
+        if self._more.is_measured or self._is_known:
+            ratio = more.sessions / fewer.sessions if more.is_measured else 1
             self._age_s += period.seconds * binds
-            if self._age_s > min(self._trust_s * (more.sessions / fewer.sessions) ** 2, _LONGEST_TRUST_S):
+            if self._age_s > min(self._trust_s * ratio**2, _LONGEST_TRUST_S):
                 self._expire()
 
     def _expire(self) -> None:
-        if self._more.token_s < _STEP * self._fewer.token_s:
+        if self._more.is_measured and self._more.token_s < _STEP * self._fewer.token_s:
             self._trust_s = min(2 * self._trust_s, _LONGEST_TRUST_S)
         if _OF_IDLE * self._idle_speed() < self._wanted:
             self._rest_s = _FIRST_REST_S
         self._forget()
-        self._shedding_s = _LONGEST_REST_S
+        self._shedding_s, self._is_known = _LONGEST_REST_S, self._curve.fit()[1] > _MEASURE_S
 
     def _idle_speed(self) -> float:
-        """0 if nothing shows it. A token's time is taken to grow linearly."""
+        """0 if no comparison stands."""
         fewer, more = self._fewer, self._more
-        if more.is_measured and more.sessions > fewer.sessions:
-            slope = max(more.token_s - fewer.token_s, 0) / (more.sessions - fewer.sessions)
-            idle_s = fewer.token_s - slope * fewer.sessions
+        if self._is_known or (more.is_measured and more.sessions > fewer.sessions):
+            idle_s = self._curve.fit()[0]
         elif fewer.is_measured and fewer.sessions <= _FEW:
             idle_s = fewer.token_s
         else:
