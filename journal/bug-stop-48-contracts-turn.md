@@ -5,7 +5,6 @@
 **Cause.** A turn was over only once the text had doubled, which a contract never does.
 
 **Fix.** A turn also runs out after 30 s of writing, or twice the time that its reading took. While a lawyer awaits room, a coordinator calls time on its longest such session, and on one more every 2 s until that lets the waiter in. It then rests for 30 s.
-A user who holds less than she asks for counts as holding nothing. Otherwise her short drafts gave the turn straight back to the other contract.
 
 **Tests.** `test_a_contract_that_loses_its_room_in_mid_text_writes_again_within_a_minute`, and the four after it. On real processes, two contracts of 30,000 tokens changed places 11 times, and neither paused for over 32 s.
 

@@ -479,6 +479,7 @@ The README's known issues say which are still open.
 - [STOP-45: a contract's reading was thrown away](bug-stop-45-lost-reading.md)
 - [STOP-46: a balancer at a retired coordinator's address found only one coordinator](bug-stop-46-retired-address.md)
 - [STOP-47: prompts of 11,000 tokens stalled everybody](bug-stop-47-middling-prompts.md)
+- [STOP-48: a contract waited for another's whole output](bug-stop-48-contracts-turn.md)
 - [STOP-49: a batch stood for good](bug-stop-49-standing-batches.md)
 - [STOP-50: a folder's batch could not be resumed](bug-stop-50-folder-batch.md)
 - [STOP-51: a full disk cancelled living waiters](bug-stop-51-full-disk-waiters.md)
@@ -492,6 +493,8 @@ The README's known issues say which are still open.
 - [STOP-61: her own batch made her only draft a flood](bug-stop-61-own-batch.md)
 - [STOP-62: a blank page of an index stopped every record of removals](bug-stop-62-blank-index-stops-records.md)
 - [STOP-63: in a rush, sessions under way waited for prompts that a twin had begun](bug-stop-63-take-over-in-a-rush.md)
+- [STOP-66: bulk work kept a firm's room while a lawyer awaited it](bug-stop-66-bulk-keeps-room.md)
+- [STOP-69: sessions that awaited room held the gate's places](bug-stop-69-room-waiters.md)
 - [OTHER-24: the status missed a cut between the standbys](bug-other-24-cut-links.md)
 - [OTHER-25: the recommended versions gave no archive](bug-other-25-versions.md)
 - [OTHER-26: a restore from sound sources gave a damaged store](bug-other-26-lowered-revision.md)

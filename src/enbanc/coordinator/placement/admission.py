@@ -188,9 +188,7 @@ def _is_due(entry: Entry, now: float) -> bool:
 
 
 def _turn(entry: Entry, held: Counter[int]) -> tuple[bool, int, int, int]:
-    """The lowest goes first. To hold less than she asks for is free, or drafts could starve her contract."""
-    own = held[entry.user]
-    return entry.bulk, own * (own >= len(entry.tokens)), entry.order, entry.user
+    return entry.bulk, held[entry.user], entry.order, entry.user
 
 
 def _long_list(entry: Entry) -> int:
