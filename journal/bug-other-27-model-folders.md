@@ -8,4 +8,8 @@
 
 **Tests.** `test_the_routers_loss_changes_no_score` and `test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check`.
 
-**Open.** A worker still serves such an adapter, with scores that follow the processor: refusing it, or factorising in another way, would unseat a firm whose roster has it. A model that hangs with the interpreter lock still needs SIGKILL, and LongRoPE still reads its original context in one pass. Neither was attempted.
+Such an adapter now [gets no new seat](bug-wrong-65-unportable-adapters.md), and [SIGTERM ends a model that hangs with the interpreter lock](bug-stop-new-stuck-thread.md).
+
+**Open.** LongRoPE still reads its original context in one pass.
+
+**Tried, and failed.** Filling the long cache during the last quarter of the original context passes the test. But such texts then take twice the room that their leases count: with a full budget, all 28 sessions lost the caches that they were writing from. It does nothing for a text from a cache either. The worker's planner would have to count both the second reading and its room.

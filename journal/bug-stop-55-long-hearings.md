@@ -6,6 +6,8 @@
 
 **Fix.** It reads one slice between passes, and the hearing waits 5 ms longer for each token. The case then paused for 2.2 s. It was rerun with the contract as the twentieth session, which is now the first firm's checked one.
 
-**Test.** `test_the_disputed_text_is_read_in_slices_between_passes`.
+A server with no spare room still read it at once, since each slice would have pushed out the last. The text is now the first tenant when leases are divided, so as many sessions give way as it needs, and it waits for that.
 
-**Open.** A server with no room for the text beside its sessions still reads it at once, since each slice would push out the last. `test_a_witness_with_no_spare_room_reads_in_slices_too` shows it.
+**Tests.** `test_the_disputed_text_is_read_in_slices_between_passes` and `test_a_witness_with_no_spare_room_reads_in_slices_too`. The second now fills a real budget, where it had only denied that there was room.
+
+**Cost.** The sessions that give way wait for the testimony. If none has after 20 s, as under a hung coordinator, the text is read at once.

@@ -16,7 +16,7 @@
 
 **Cause.** No Python code runs then, the signal's handler included.
 
-**Still open.** Such a worker needs SIGKILL. `test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it` is expected to fail.
+**Fixed later, under OTHER-27.** A native handler sets an alarm of 15 s and then passes the signal to Python, whose handler cancels it. So only a process in which no Python can run is ended. Compiling it adds 0.06 s to a worker's start. The test is `test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it`.
 
 **Tried and undone.** The C half of the handler still writes to the wake-up pipe. A worker gave that pipe to a small child, and a thread wrote to it every second. After a stop signal, 15 s without a byte made the child kill the worker. That ended the hang, but a tester, a model, found two worse bugs:
 

@@ -419,6 +419,7 @@ The README's known issues say which are still open.
 - [WRONG-59: two more sheets sent their column of clients](bug-wrong-59-more-sheets.md)
 - [WRONG-60: states left for a twin before their probe](bug-wrong-60-idle-parcels.md)
 - [WRONG-61: a retrial clears a process that is wrong only in batches](bug-wrong-61-retrials.md)
+- [WRONG-65: adapters whose scores follow the processor were seated](bug-wrong-65-unportable-adapters.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
@@ -487,12 +488,15 @@ The README's known issues say which are still open.
 - [STOP-53: a wrong date cancelled a batch](bug-stop-53-wrong-date.md)
 - [STOP-54: a failover behind one name was never followed](bug-stop-54-moved-name.md)
 - [STOP-55: a hearing about a contract stopped everybody](bug-stop-55-long-hearings.md)
+- [STOP-56: an edit to a folder's conventions unseated the firm](bug-stop-56-edited-conventions.md)
+- [STOP-57: a copy over weights that were loading killed the worker](bug-stop-57-copy-while-loading.md)
 - [STOP-58: a bad label held up a batch](bug-stop-58-bad-label.md)
 - [STOP-59: a stalled disk was taken for a crash](bug-stop-59-stall-taken-for-a-crash.md)
 - [STOP-60: a batch of one-token answers ran four at a time](bug-stop-60-one-commit.md)
 - [STOP-61: her own batch made her only draft a flood](bug-stop-61-own-batch.md)
 - [STOP-62: a blank page of an index stopped every record of removals](bug-stop-62-blank-index-stops-records.md)
 - [STOP-63: in a rush, sessions under way waited for prompts that a twin had begun](bug-stop-63-take-over-in-a-rush.md)
+- [STOP-65: a spare model that went wrong ended the worker](bug-stop-65-spare-model.md)
 - [STOP-66: bulk work kept a firm's room while a lawyer awaited it](bug-stop-66-bulk-keeps-room.md)
 - [STOP-69: sessions that awaited room held the gate's places](bug-stop-69-room-waiters.md)
 - [OTHER-24: the status missed a cut between the standbys](bug-other-24-cut-links.md)

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import defaultdict
 
+import numpy as np
 import pytest
 
 from enbanc import reference
@@ -13,12 +14,18 @@ from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.firms.trust import Trust
+from enbanc.decoding.codes import UNIT
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
+from enbanc.forest import varint
+from enbanc.forest.work import Terms
 from enbanc.wire import address
+from enbanc.wire.hearing import Summons
 from enbanc.wire.identity.credentials import Role
+from enbanc.wire.reuse import handle_of
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
+from enbanc.worker.testimony import give_testimony
 from tests.coordinator.court import until
 from tests.engine.rig import VOCABULARY
 from tests.worker.pooled import Fixed
@@ -128,6 +135,29 @@ async def test_big_sessions_of_several_coordinators_take_turns(court, size, peak
         for number in range(6):
             benches[number % 3].begin(panels[number % 3], str(number), size + number, 60)
         await all_end_in_turn(benches, models, peak)
+
+
+async def test_a_witness_with_no_spare_room_reads_in_slices_too(court):
+    async with consortium(court, 1) as ([bench], models):
+        await seated(panel := bench.convene())
+        for number in range(2):
+            bench.begin(panel, str(number), 300 + number, 100)
+        await until(lambda: bench.written["0"] and bench.written["1"])
+        witness, read, steps, heard = models[0], models[0].read, [], []
+
+        def measured(handle, prefix):
+            if handle == handle_of("hearings"):
+                steps.append(len(prefix) - witness.held.get(handle, 0))
+            read(handle, prefix)
+
+        witness.read, bench.links.on_testimony = measured, lambda _, testimony: heard.append(testimony)
+        terms = Terms(1, 400, 8, UNIT, key=0, heat=0, reach=0, audit=0)
+        summons = Summons(0, witness.fingerprint, VOCABULARY.banned, terms, varint.pack(np.full(450, 7)))
+        bench.links.servers["a", 0].send(summons)
+        await until(lambda: heard)
+        assert heard == [give_testimony(Fixed(0, None), summons)]
+        assert max(steps) <= witness.read_tokens and sum(steps) == 450
+        await all_end_in_turn([bench], models)
 
 
 async def test_a_new_roster_waits_for_the_room_that_the_old_one_holds(court):

@@ -269,6 +269,22 @@ async def test_a_fingerprint_with_other_scores_for_the_same_weights_is_seated_on
     assert "has model model-1" in await enbanc(rig, "rosters", "roll-out", "firm-01", "model-1")
 
 
+async def test_a_model_whose_scores_follow_the_processor_gets_no_new_seat(rig: Rig) -> None:
+    rig.puppet.offer({"firm-01": ["model-1"]})
+    offers = rig.puppet.servers[0].offers
+    offers[:] = [
+        replace(offer, unportable="merge it") for offer in (*offers, replace(offers[0], model="new"))
+    ]
+    rig.puppet.report([])
+
+    async def offered() -> bool:
+        return (await rig.admin.get("/v1/admin/rosters"))["offers"] == {"firm-01": ["model-1", "new"]}
+
+    await until(offered)
+    assert "merge it" in await enbanc(rig, "rosters", "roll-out", "firm-01", status=1)
+    await enbanc(rig, "rosters", "weigh", "firm-01=7")
+
+
 async def test_a_model_goes_by_its_former_fingerprint_only_if_a_roster_has_that(rig: Rig) -> None:
     rig.puppet.offer({"firm-01": ["present", "model-1", "newer", "newer's former"]})
     present, former, newer, unused = (offers := rig.puppet.servers[0].offers)

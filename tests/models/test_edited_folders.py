@@ -1,13 +1,17 @@
 """A firm may edit a folder's conventions, or copy over its files, and its server goes on."""
 
+import functools
 import signal
 import subprocess
 import sys
 
 import pytest
 
+from enbanc.coordinator.firms.trust import Trust
+from enbanc.models.errors import ModelError
 from enbanc.models.firms import load_model
-from enbanc.models.probe import probe
+from enbanc.models.offers import offers_of
+from enbanc.store import open_store
 from tests.models.tiny import TEMPLATE, add_conventions, save_tiny
 
 pytest.importorskip("torch")
@@ -23,20 +27,34 @@ weights.sum()
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the probes and the fingerprint cover conventions"
-)
 @pytest.mark.parametrize("edit", [{"ends": (0, 1, 599)}, {"template": "{# reviewed #}" + TEMPLATE}])
-def test_a_model_keeps_its_fingerprint_and_probes_when_only_conventions_change(tmp_path, edit):
-    save_tiny(tmp_path, eos_token_id=0 if "ends" in edit else None)
+async def test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_change(tmp_path, edit):
+    save_tiny(folder := tmp_path / "model", eos_token_id=0 if "ends" in edit else None)
     known = set()
-    for changes in {}, edit:
-        add_conventions(tmp_path, **changes)
-        known.add(((model := load_model(tmp_path)).fingerprint, probe(model)))
+    async with await open_store(str(tmp_path / "store.db")) as store:
+        pin = functools.partial(Trust(store, None).pin, "a", 0)
+        for changes in {}, edit:
+            add_conventions(folder, **changes)
+            offer = offers_of(load_model(folder), 1)[0]
+            known.add(offer.model)
+            assert await pin(offer.model, offer.probe, bare_probe=offer.bare_probe)
+            assert not await pin(offer.model, "other scores", bare_probe="other scores")
     assert len(known) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weights are read through a mapping")
+@pytest.mark.parametrize("whole", [False, True], ids=["begun", "ended"])
+def test_a_copy_over_weights_that_are_loading_gives_no_model(tmp_path, monkeypatch, whole):
+    from enbanc.models.hf import network
+
+    for seed in 0, 1:
+        save_tiny(tmp_path / str(seed), seed=seed)
+    old, new = (tmp_path / name / "model.safetensors" for name in "01")
+    digest_of, copied = network.digest_of, new.read_bytes() * whole
+    monkeypatch.setattr(network, "digest_of", lambda each: (digest_of(each), old.write_bytes(copied))[0])
+    with pytest.raises(ModelError, match="changed while they were loaded"):
+        load_model(old.parent)
+
+
 def test_weights_that_are_cut_short_while_they_load_do_not_kill_the_process(tmp_path):
     save_tiny(tmp_path)
     done = subprocess.run([sys.executable, "-c", CUT_SHORT, tmp_path / "model.safetensors"], check=False)

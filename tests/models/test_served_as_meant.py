@@ -14,6 +14,7 @@ from enbanc.models.check import check
 from enbanc.models.errors import ModelError
 from enbanc.models.firms import load_model
 from enbanc.models.hf.machine import Machine
+from enbanc.models.offers import offers_of
 from enbanc.models.train import new_folder
 from enbanc.worker.rehearsal import rehearsals
 from tests.models.families import SHORT, save_family
@@ -107,6 +108,7 @@ def test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check(tmp
     assert [x.name for x in check(tmp_path / "adapter", rehearsals) if not x.passed] == [
         "same on every processor"
     ]
+    assert all("Merge it" in offer.unportable for offer in offers_of(load_model(tmp_path / "adapter"), 1))
 
 
 @pytest.mark.heavy

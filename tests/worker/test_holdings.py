@@ -158,3 +158,18 @@ async def test_an_error_that_no_future_can_carry_is_only_a_folder_that_fails(mon
             await holdings.follow(lambda: ["old", "broken", "new"], None, 0)
     assert [offer.model for offer in holdings.offers] == ["old", "new"]
     assert Holdings.load(["old", "broken"], 1)[1] == [error.__name__]
+
+
+async def test_only_a_model_that_is_in_use_ends_the_server_by_going_wrong(court, monkeypatch):
+    monkeypatch.setattr(node, "_PROBE_S", 0.01)
+    used, spare = MadeUp(0), MadeUp(1)
+    config = WorkerConfig(firm="a", identity="", models=["spare", "used"], coordinators=[court.address])
+    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"spare": spare, "used": used}, 1))
+    worker._in_use = lambda: {used.fingerprint}
+    spare.probabilities = MadeUp(2).probabilities
+    probes = asyncio.create_task(worker._probes())
+    await until(lambda: probes.done() or len(worker.holdings.offers) == 1)
+    assert (probes.done(), list(worker.holdings.models)) == (False, [used.fingerprint])
+    used.probabilities = spare.probabilities
+    with pytest.raises(node.Unsound):
+        await probes

@@ -4,7 +4,6 @@ import asyncio
 from unittest.mock import Mock
 
 import numpy as np
-import pytest
 
 from enbanc.config import WorkerConfig
 from enbanc.decoding.codes import UNIT
@@ -12,7 +11,6 @@ from enbanc.forest import varint
 from enbanc.forest.work import Terms
 from enbanc.wire.hearing import Summons
 from enbanc.wire.identity.credentials import Role
-from enbanc.worker.cache import Caches
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
 from enbanc.worker.testimony import give_testimony
@@ -20,7 +18,7 @@ from tests.coordinator.court import until
 from tests.worker.summing import Summing
 
 
-async def assert_read_in_slices(court):
+async def test_the_disputed_text_is_read_in_slices_between_passes(court):
     model, uplink, computed = Summing(), Mock(), []
     model.read_tokens = 50
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
@@ -37,13 +35,3 @@ async def assert_read_in_slices(court):
         passes.cancel()
     uplink.send.assert_called_once_with(give_testimony(Summing(), summons))
     assert np.diff(computed).max() < 2 * model.read_tokens
-
-
-async def test_the_disputed_text_is_read_in_slices_between_passes(court):
-    await assert_read_in_slices(court)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-55: passes would push each slice out")
-async def test_a_witness_with_no_spare_room_reads_in_slices_too(court, monkeypatch):
-    monkeypatch.setattr(Caches, "has_room", lambda *_: False)
-    await assert_read_in_slices(court)

@@ -132,7 +132,6 @@ def test_a_stop_that_comes_while_the_lock_is_held_for_a_moment_is_an_ordinary_on
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="no signal handler can run")
 def test_a_model_that_hangs_with_the_interpreter_lock_does_not_hold_it() -> None:
     hang = "pid=%d; kill -TERM $pid; echo; while [ $(cut -d' ' -f4 /proc/$$/stat) = $pid ]; do sleep .1; done"
     with subprocess.Popen(served(LOCKED, hang), stdout=subprocess.PIPE) as process:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import signal
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
@@ -31,6 +30,7 @@ from enbanc.worker.joining.join import enrol, read_kit
 from enbanc.worker.node import Worker
 from enbanc.worker.pool import Limits
 from enbanc.worker.rehearsal import rehearsals
+from enbanc.worker.signals import heed_signals
 from enbanc.worker.status.local import ask_locally
 from enbanc.worker.status.words import describe
 
@@ -75,6 +75,7 @@ def join(
     )  # A service would lack HTTPS_PROXY.
     settings = msgspec.structs.replace(settings, coordinators=coordinators, proxy=proxy)
     holdings, failures = _load(settings)
+    failures += [offer.unportable for offer in holdings.offers if offer.unportable and not earlier]
     if failures:
         raise ConfigError(f"models: {failures[0]}")
     uvloop.run(enrol(kit, folder / "identity", proxy))
@@ -156,7 +157,7 @@ def _serve(
     server = Worker(settings, credentials, holdings, lambda: read().models)
 
     async def run(stop: asyncio.Event) -> None:
-        _heed_only_own_signals(stop)
+        heed_signals(stop)
         if await server.run(stop):
             _restart(again or sys.orig_argv[1:])
 
@@ -170,12 +171,3 @@ def _restart(arguments: Sequence[str]) -> NoReturn:
             helper.kill()
     psutil.wait_procs(helpers, timeout=5)
     os.execv(sys.executable, [sys.executable, *arguments])
-
-
-def _heed_only_own_signals(stop: asyncio.Event) -> None:
-    """A back end's forked helper shares the loop's wake-up socket, so what comes there must only wake it."""
-    loop = asyncio.get_running_loop()
-    for number in signal.SIGTERM, signal.SIGINT:
-        loop.add_signal_handler(number, lambda: None)  # The loop restores the default when it closes.
-        signal.signal(number, lambda *_: loop.is_closed() or loop.call_soon_threadsafe(stop.set))
-        signal.siginterrupt(number, False)

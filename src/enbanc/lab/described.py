@@ -19,6 +19,7 @@ class Description(msgspec.Struct):
     """The present one first."""
     vocabulary: Vocabulary
     context: int
+    unportable: str
 
 
 def describe(folders: Sequence[Path]) -> list[Description]:
@@ -37,7 +38,7 @@ def describe(folders: Sequence[Path]) -> list[Description]:
 
 def _description(folder: Path) -> Description:
     model = load_model(folder)
-    return Description(list(model.by_fingerprint()), model.vocabulary, int(model.context))
+    return Description(list(model.by_fingerprint()), model.vocabulary, int(model.context), model.unportable)
 
 
 def _answer(folders: Sequence[str]) -> list[Description] | str:

@@ -196,6 +196,8 @@ class Home:
         members, models = [], describe([self.model(index) for index in range(len(weights))])
         for index, (weight, model) in enumerate(zip(weights, models, strict=True)):
             members.append(Member(firm_name(index), weight, model.fingerprints[0]))
+            if model.unportable:
+                raise ClusterError(f"{self.model(index).resolve()} cannot be served: {model.unportable}")
             if not model.vocabulary.shares_tokens(models[0].vocabulary):
                 first, other = self.model(0).resolve(), self.model(index).resolve()
                 raise ClusterError(f"{other} and {first} have different tokenizers, so they cannot blend")

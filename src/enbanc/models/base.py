@@ -80,6 +80,8 @@ class Model(ABC):
     Coordinators open only the sessions that fit, so within it the model must not drop a cache by itself.
     They leave some room for drafts, which a server's probes use between passes.
     """
+    unportable = ""
+    """Why other processors would give other scores, if so. It then enters no roster for the first time."""
     formers: Sequence["Model"] = ()
     """The same model under each other fingerprint that an earlier release gave it, and a roster may have."""
 

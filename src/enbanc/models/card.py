@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from enbanc.domain.hub_tokenizer import pack, pack_format_1
+from enbanc.domain.roster import Vocabulary
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError as ModelError
@@ -93,6 +94,17 @@ def format_1_tokenizer(folder: Path) -> Tokenizer:
     bos = eos if control.bos_token_id is None else control.bos_token_id
     declared = declared_tokens(base, folder)
     return _load(base / TOKENIZER_JSON, lambda content: pack_format_1(content, bos, eos, declared))
+
+
+def fingerprinted_vocabularies(folder: Path) -> list[Vocabulary]:
+    """What a model's fingerprint covers of its tokenizer, and then what it covered in 0.4, if more.
+
+    Conventions are the roster's and change no probability.
+    """
+    released = format_1_tokenizer(folder).vocabulary
+    if not released.splitter:
+        return [released]
+    return [Vocabulary(released.splitter, released.size, 0, ()), released]
 
 
 def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) -> Tokenizer:

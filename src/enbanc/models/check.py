@@ -203,11 +203,11 @@ def check(folder: Path, served: _Served | None = None) -> Iterator[Finding]:
             yield offered
         yield _predicts(model, tokenizer)
         if backend_of(folder) == "transformers":
-            from enbanc.models.hf.contents import settings_not_in_force, unportable  # it needs Transformers
+            from enbanc.models.hf.contents import settings_not_in_force  # it needs Transformers
 
             if idle := settings_not_in_force(folder):
                 yield Finding("settings that are not applied", True, ", ".join(idle), note=True)
-            if reason := unportable(folder):
+            if reason := model.unportable:
                 yield Finding("same on every processor", False, reason)
             yield _attempt("same as Transformers", lambda: bench.as_transformers(folder))
         yield _attempt("same when asked again", lambda: bench.compare(bench.alone()))

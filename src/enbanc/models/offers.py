@@ -3,7 +3,7 @@
 import msgspec
 
 from enbanc.models.base import Model
-from enbanc.models.probe import probe
+from enbanc.models.probe import bare_probe, probe
 from enbanc.wire.link import Offer
 
 
@@ -17,6 +17,8 @@ def offers_of(model: Model, coordinators: int) -> list[Offer]:
             probe(each),
             None if each.open_tokens is None else each.open_tokens // coordinators,
             successor="" if each is model else model.fingerprint,
+            bare_probe=bare_probe(each) if each.vocabulary.splitter else "",
+            unportable=model.unportable,
         )
         for each in (model, *model.formers)
     ]

@@ -18,6 +18,11 @@ def probe(model: Model) -> str:
     return _digest(model, _LENGTHS, _ENTRIES)
 
 
+def bare_probe(model: Model) -> str:
+    """The same with no token banned, which holds even if an ordinary token is made to end a text."""
+    return _digest(model, _LENGTHS, _ENTRIES, bans=False)
+
+
 def short_probe(model: Model) -> str:
     """The same for one short prefix, which is cheap enough to follow every pass."""
     return _digest(model, (3,), 64)
@@ -29,7 +34,7 @@ def probe_text(model: Model) -> I32:
     return (260 + 37 * (places % 11) ** 2) % model.vocabulary.size
 
 
-def _digest(model: Model, lengths: tuple[int, ...], entries: int) -> str:
+def _digest(model: Model, lengths: tuple[int, ...], entries: int, *, bans: bool = True) -> str:
     vocabulary = model.vocabulary
     tokens = probe_text(model)[: max(lengths)]
     asks = np.zeros(len(lengths), ASK)
@@ -39,7 +44,7 @@ def _digest(model: Model, lengths: tuple[int, ...], entries: int) -> str:
     asks["k"] = min(entries, vocabulary.size)
     asks["top_p"] = 1 << 16
     # A digest is pinned to the fingerprint for life, so it must not depend on which tokens may end a text.
-    banned = tuple(sorted(vocabulary.banned + vocabulary.more_eos))
+    banned = tuple(sorted(vocabulary.banned + vocabulary.more_eos)) if bans else ()
     try:
         lists = with_bans(model, banned).score(Batch(tokens, asks))
         return hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes()).hexdigest()[:32]

@@ -44,6 +44,10 @@ class Offer(msgspec.Struct, frozen=True):
     """An even share of the model's budget, if it has one. Each lane then gets a `Lease`."""
     successor: Annotated[str, Meta(max_length=256)] = ""
     """The model's present fingerprint, if `model` is its former one, which serves only older rosters."""
+    bare_probe: Annotated[str, Meta(max_length=256)] = ""
+    """As `probe` but with no token banned, if an edit to the folder's conventions could change the bans."""
+    unportable: Annotated[str, Meta(max_length=1024)] = ""
+    """Why other processors would give other scores, if so. It then enters no roster for the first time."""
 
 
 _Offers = Annotated[list[Offer], Meta(max_length=2 * MAX_MODELS)]

@@ -95,6 +95,18 @@ class Holdings:
             for name, watched in held.watched.items():
                 watched.prove(held.models[name], fully=fully)
 
+    def withdraw(self, model: str, in_use: Set[str] | None, now: float) -> bool:
+        """Drop a model as if it had not loaded, if no roster needs it and another remains."""
+        folders = {folder: held for folder, held in self._held.items() if model in held.models}
+        needed = in_use is None or any(in_use & held.models.keys() for held in folders.values())
+        if needed or len(folders) == len(self._held):
+            return False
+        for folder in folders:
+            del self._held[folder]
+            self._failed_at[folder] = now
+            _log.info("model dropped", model=model, folder=folder)
+        return True
+
     async def follow(self, listed: Callable[[], Sequence[str]], in_use: Set[str] | None, now: float) -> None:
         """Drop the unlisted models that no roster needs, and load one that is newly listed.
 

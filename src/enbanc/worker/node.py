@@ -28,10 +28,10 @@ from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.feed import SILENCE_S
-from enbanc.wire.frames import frame
+from enbanc.wire.frames import LANES, frame
 from enbanc.wire.hearing import Summons
 from enbanc.wire.identity.credentials import Credentials, Role
-from enbanc.wire.leases import Claim, Lease
+from enbanc.wire.leases import DRAFTS, Claim, Lease
 from enbanc.wire.link import (
     Accused,
     Certificate,
@@ -87,6 +87,10 @@ _QUIET_S = 3.0
 _LEAST_PASSES = 3
 _PROMPT_ECHO_S = 0.005
 _MOST_SUMMONSES = 256
+_WITNESS = -1
+"""In place of a feed, for the room that a disputed text takes."""
+_ROOM_S = 20.0
+"""How long that text waits for sessions to give way. A coordinator that hangs would never let them."""
 _STUCK_S = 0.75
 """A coordinator that works is heard more often than this."""
 _BUSY_S = 30.0
@@ -124,6 +128,9 @@ class Worker:
         self.summonses: deque[tuple[Uplink, Summons]] = deque(maxlen=_MOST_SUMMONSES)
         self._testimony_read = 0
         """Of the first one's text."""
+        self._testimony_room: dict[Pool, int] = {}
+        self._cramped_at = math.inf
+        """Since when it has lacked that room."""
         self.notices: dict[str, str] = {}
         self.spent = asyncio.Event()
         """As in a coordinator's `Notice`."""
@@ -198,7 +205,18 @@ class Worker:
     async def _probes(self) -> NoReturn:
         while True:
             await asyncio.sleep(until_tick(_PROBE_S))
+            while not await self._prove_fully():
+                pass
+
+    async def _prove_fully(self) -> bool:
+        """False if a model that no roster needs has failed. That is no reason to stop serving the others."""
+        try:
             await self._pacer.aside(partial(self.holdings.prove, fully=True))
+        except Unsound as error:
+            if not self.holdings.withdraw(error.model, self._in_use(), time.monotonic()):
+                raise
+            return False
+        return True
 
     async def _leases(self) -> NoReturn:
         told: dict[int, Lease] = {}
@@ -208,12 +226,14 @@ class Worker:
             told = {feed: lease for feed, lease in told.items() if feed in self.claims}
             for pool, tenants in self._tenants().items():
                 for feed, lease in divide(pool.whole, tenants).items():
-                    if is_news(lease, told.get(feed), tenants[feed].claim):
+                    if feed != _WITNESS and is_news(lease, told.get(feed), tenants[feed].claim):
                         told[feed] = lease
                         self.routes[feed][0].send(lease)
 
     def _tenants(self) -> dict[Pool, dict[int, Tenant]]:
-        tenants: dict[Pool, dict[int, Tenant]] = {}
+        tenants = {
+            pool: {_WITNESS: Tenant(size, Claim(LANES[0]))} for pool, size in self._testimony_room.items()
+        }
         for feed, claim in self.claims.items():
             uplink, _, model = self.routes[feed]
             if pool := self.holdings.pool(model):
@@ -241,7 +261,7 @@ class Worker:
                 await asyncio.sleep(0.002)
             while self.summonses and await self._testify(*self.summonses[0]):
                 self.summonses.popleft()
-                self._testimony_read = 0
+                self._testimony_read, self._testimony_room, self._cramped_at = 0, {}, math.inf
             while wait_s := self.scorer.linger(time.monotonic()):
                 self.timesheet.begin("idle", time.monotonic())
                 self.asked.clear()
@@ -289,22 +309,28 @@ class Worker:
             await (self._pacer.run(run, read, started) if read.tokens else self._pacer.aside(run))
             self.twins.unproven = False
             self._report.read += int(read.tokens)
-        elif not self.summonses:
+        elif not self.summonses or self._cramped_at < math.inf:
             self.timesheet.begin("idle", time.monotonic())
             self.asked.clear()
             await self.asked.wait()
 
     async def _testify(self, uplink: "Uplink", summons: Summons) -> bool:
-        """Returns whether it is done. Sessions get a pass after each slice, if there is room for both."""
+        """Returns whether it is done. Sessions make room for the text, and get a pass after each slice."""
         try:
             model, start = self.holdings.models[summons.model], self._testimony_read
             text = disputed_text(model, summons)
             end = start + self.scorer.batcher.budget.reading(model.read_tokens, self.scorer.token_s)
-            if end < len(text) and self.caches.has_room(model, len(text)):
+            if end < len(text) and (pool := self.holdings.pool(summons.model)):
+                self._testimony_room = {pool: len(text) + DRAFTS}
+            if end < len(text) and not self.caches.has_room(model, len(text)):
+                self._cramped_at = min(self._cramped_at, time.monotonic())
+                if time.monotonic() < self._cramped_at + _ROOM_S:
+                    return False
+            elif end < len(text):
                 await self._pacer.run(
                     partial(read_ahead, model, text[:end]), reading(start, end), self._pacer.now()
                 )
-                self._testimony_read = end
+                self._testimony_read, self._cramped_at = end, math.inf
                 return False
             work, effort = partial(give_testimony, model, summons), reading(min(start, len(text)), len(text))
             uplink.send(await self._pacer.run(work, effort, self._pacer.now()))
@@ -328,7 +354,7 @@ class Worker:
         while True:
             self.caches.tick(time.monotonic())
             self.scorer.texts.tick(time.monotonic())
-            if self.caches.has_chores or self.scorer.batcher.lacks_room:
+            if self.caches.has_chores or self.scorer.batcher.lacks_room or self.summonses:
                 self.asked.set()
             await asyncio.sleep(until_tick(_REPORT_S))
             self._send_reports()

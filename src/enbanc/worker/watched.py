@@ -10,12 +10,16 @@ from enbanc.models.relay import Relay
 
 
 class Unsound(RuntimeError):
-    """This process no longer computes its model. It must end, since only a new one can be believed."""
+    """This process no longer computes a model. If that is in use, only a new process can be believed."""
+
+    def __init__(self, model: str, reason: str) -> None:
+        super().__init__(f"model {model}: {reason}")
+        self.model = model
 
 
 def unsound(model: str, reason: str) -> Unsound:
-    structlog.get_logger().error("this server has gone wrong, and exits", model=model, reason=reason)
-    return Unsound(f"model {model}: {reason}")
+    structlog.get_logger().error("a model has gone wrong in this process", model=model, reason=reason)
+    return Unsound(model, reason)
 
 
 class Watched(Relay):
@@ -42,9 +46,10 @@ class Watched(Relay):
                     found = test(served)
                 except Exception as error:
                     raise unsound(self.fingerprint, "it fails on its probes") from error
+            finally:
+                self._used = False
             if found != self._digests[test]:
                 raise unsound(self.fingerprint, "it scores its probes otherwise than when it was loaded")
-            self._used = False
 
     def _use(self) -> Model:
         self._used = True

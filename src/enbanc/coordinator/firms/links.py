@@ -557,13 +557,17 @@ class Downlink(Channel[FromWorker]):
 
     async def _compare(self, claim: _Claim, *, pin: bool) -> None:
         links, (firm, _, model, probe, successor) = self._links, claim
-        aliases = [x.model for x in self.hello.offers if x.successor == successor] if self.hello else []
+        offers = self.hello.offers if self.hello else []
+        aliases = [x.model for x in offers if x.successor == successor]
+        bare = next((x.bare_probe for x in offers if self._claim(x) == claim), "")
         try:
             if pin:
-                links.probes[claim] = await links.trust.pin(*claim, aliases)
+                links.probes[claim] = await links.trust.pin(*claim, aliases, bare)
                 self._compared = {other: same for other, same in self._compared.items() if other[2] != model}
             else:
-                self._compared[claim] = await links.trust.would_pin(firm, model, probe, successor, aliases)
+                self._compared[claim] = await links.trust.would_pin(
+                    firm, model, probe, successor, aliases, bare
+                )
         except Exception as error:  # or the server would never be looked at again
             _log.warning("a server waits for its probes to be checked", firm=firm, reason=str(error))
             await asyncio.sleep(1.0)

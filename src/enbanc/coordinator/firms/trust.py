@@ -57,6 +57,7 @@ class Trust:
         probe: str,
         successor: str = "",
         aliases: Collection[str] = (),
+        bare_probe: str = "",
     ) -> bool:
         """Whether these are what was first seen for a firm's model, by any coordinator at any time.
 
@@ -64,19 +65,34 @@ class Trust:
         That may have been noted under one of its `aliases`, by a release that named it so.
         A server that matches is registered.
         """
+        probe = await self._unless_known(firm, model, probe, bare_probe)
         if matches := await _matches(self._store.registry.put_once, firm, model, probe, successor, aliases):
+            if probe and bare_probe:
+                await self._store.registry.put_once(f"bare-probe/{firm}/{model}", bare_probe.encode())
             await self._store.registry.put(server_document(firm, server, model), b"")
         return matches
 
     async def would_pin(
-        self, firm: str, model: str, probe: str, successor: str, aliases: Collection[str]
+        self,
+        firm: str,
+        model: str,
+        probe: str,
+        successor: str,
+        aliases: Collection[str],
+        bare_probe: str = "",
     ) -> bool:
         """What `pin` would say now. A model that no roster has had is not yet held to anything."""
 
         async def first_seen(name: str, seen: bytes) -> bytes:
             return await self._store.registry.get(name) or seen
 
+        probe = await self._unless_known(firm, model, probe, bare_probe)
         return await _matches(first_seen, firm, model, probe, successor, aliases)
+
+    async def _unless_known(self, firm: str, model: str, probe: str, bare_probe: str) -> str:
+        """`probe` follows the folder's bans, so it is waived for a `bare_probe` that came with it."""
+        known = bare_probe and await self._store.registry.get(f"bare-probe/{firm}/{model}")
+        return "" if known == bare_probe.encode() else probe
 
     async def enrol(self, invited: Identity, public_key: bytes) -> bytes:
         """A firm's first certificate. Raises ValueError if the kit was already used for another key."""

@@ -161,6 +161,8 @@ async def _offers(gateway: Gateway, seats: Sequence[Seat] = ()) -> _Offers:
         for server in status.servers:
             offers[server.firm].update({offer.model: offer for offer in server.offers})
     for firm, models in offers.items():
+        for model in [model for model in models if (firm, model) in seated]:
+            models[model] = msgspec.structs.replace(models[model], unportable="")
         for former in [offer for offer in models.values() if offer.successor]:
             if (firm, former.model) not in seated:
                 del models[former.model]
@@ -183,6 +185,10 @@ async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> 
         else {}
     )
     chosen = [_choose(seat, sitting.get(seat.firm), offers.get(seat.firm, {})) for seat in seats]
+    for seat, offer in zip(seats, chosen, strict=True):
+        if offer.unportable:
+            message = f"model {offer.model} of {seat.firm} cannot be served: {offer.unportable}"
+            raise ApiError(409, "model_not_offered", message, "members")
     vocabulary = await _vocabulary(gateway, new, current, [offer.vocabulary for offer in chosen])
     last = await gateway.store.rosters.last_weights()
     members = tuple(

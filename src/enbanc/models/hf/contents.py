@@ -5,12 +5,12 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import safetensors
 import transformers
 from transformers.quantizers import AutoHfQuantizer
 
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError, read_json
+from enbanc.models.hf.lazy import opened
 
 UNQUANTIZE = "save it with plain float32, float16 or bfloat16 weights"
 
@@ -72,7 +72,7 @@ def require_quantization_applied(folder: Path, files: list[Path]) -> None:
     signs = [f"{key} {settings[key]!s:.80} in {_CONFIG}" for key in _QUANTIZATION_KEYS if settings.get(key)]
     signs += [path.name for path in sorted(folder.glob("*quant*config.json"))]
     for file in files:
-        with safetensors.safe_open(file, "pt") as held:
+        with opened(file) as held:
             kinds = {name: held.get_slice(name).get_dtype() for name in held.keys()}  # noqa: SIM118
         weights = {name: kind for name, kind in kinds.items() if name.endswith(".weight")}
         signs += [f"{name} is {kind}" for name, kind in weights.items() if not kind.startswith(("F", "BF"))]

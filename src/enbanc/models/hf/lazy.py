@@ -4,16 +4,19 @@ Transformers renames, stacks and ties them as it does any others, and each only 
 So a network takes no memory until its matrices are packed, a piece at a time.
 """
 
+import functools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import safetensors
 import torch
 from torch import Tensor
 from torch.nn import Parameter
 from torch.utils._pytree import tree_leaves, tree_map_only
+from transformers.modeling_utils import str_to_torch_dtype
 
 from enbanc.models.errors import ModelError
 from enbanc.models.hf.blocks import CODES, SCALES, Form
@@ -28,6 +31,15 @@ class ChangedInPlace(RuntimeError):
     """A lazy tensor can be replaced, but not edited."""
 
 
+def opened(file: Path) -> Any:
+    """It is not mapped, since reading a mapped file that has been cut short kills the process."""
+    return safetensors.safe_open(file, "pt", backend="pread")
+
+
+def _declared(header: Any) -> Tensor:
+    return torch.empty(header.get_shape(), dtype=str_to_torch_dtype[header.get_dtype()], device="meta")
+
+
 @dataclass(frozen=True)
 class Entry:
     """A tensor of a file."""
@@ -36,13 +48,27 @@ class Entry:
     name: str
     form: Form | None
 
-    def mapped(self, suffix: str = "") -> Tensor:
-        """It takes memory only for what is read of it, and only while it is in use."""
-        with safetensors.safe_open(self.file, "pt") as held:
+    def stored(self, suffix: str = "") -> Tensor:
+        with opened(self.file) as held:
             return held.get_tensor(self.name + suffix)
 
+    def outline(self, suffix: str = "") -> Tensor:
+        """Only its shape and type."""
+        with opened(self.file) as held:
+            return _declared(held.get_slice(self.name + suffix))
+
+    def span(self, suffix: str, dtype: torch.dtype, start: int, end: int) -> Tensor:
+        """Those of its elements. For a slice, the library would read them all."""
+        elements = torch.empty(end - start, dtype=dtype, device="cpu")
+        with self.file.open("rb") as file:
+            header = msgspec.json.decode(file.read(int.from_bytes(file.read(8), "little")))
+            file.seek(file.tell() + header[self.name + suffix]["data_offsets"][0] + start * dtype.itemsize)
+            if file.readinto(elements.view(torch.uint8).numpy()) < elements.nbytes:
+                raise ModelError(f"{self.file} is cut short: copy the model again")
+        return elements
+
     def content(self) -> Tensor:
-        return self.form.dequantized(self.mapped(CODES), self.mapped(SCALES)) if self.form else self.mapped()
+        return self.form.dequantized(self.stored(CODES), self.stored(SCALES)) if self.form else self.stored()
 
 
 @dataclass(frozen=True)
@@ -66,12 +92,26 @@ class Recipe:
     def operations(self) -> set[str]:
         return {part.operation.overloadpacket.__name__ for part in self._parts() if isinstance(part, Recipe)}
 
-    def reader(self, read: Callable[[Entry], Tensor]) -> Callable[[Any], Tensor]:
-        """Indexes the result. A mere view of a file is mapped anew each time, so its pages do not pile up."""
-        if self.operations() & _COPIES:
-            whole = self.made(read)
+    def reader(self, suffix: str = "") -> Callable[[Any], Tensor]:
+        """Slices the result. For a mere view of a file, only the rows that a slice touches are read."""
+        if self.operations() & _COPIES or len(entries := self.entries()) != 1:
+            whole = self.made(lambda entry: entry.stored(suffix))
             return lambda index: whole[index]
-        return lambda index: self.made(read)[index]
+        outline = entries[0].outline(suffix)
+        view, row = self.made(lambda _: outline), outline.shape[-1]
+        span = functools.lru_cache(1)(functools.partial(entries[0].span, suffix, outline.dtype))
+
+        def read(index: Any) -> Tensor:
+            if not (part := view[index]).numel():
+                return torch.empty_like(part, device="cpu")
+            first = part.storage_offset()
+            last = first + sum(
+                (size - 1) * step for size, step in zip(part.shape, part.stride(), strict=True)
+            )
+            rows = span(first - first % row, last - last % row + row)
+            return rows.as_strided(part.shape, part.stride(), first % row)
+
+        return read
 
     def _parts(self) -> Iterator[object]:
         yield self
@@ -153,7 +193,7 @@ def reader(tensor: Tensor) -> Callable[[Any], Tensor]:
         return lambda index: tensor.detach()[index]
     if is_quantized(tensor):
         return reader(tensor.recipe.made(Entry.content).float())
-    read = tensor.recipe.reader(Entry.content)
+    read = tensor.recipe.reader()
     return lambda index: read(index).float()
 
 
@@ -170,16 +210,17 @@ def pieces(tensor: Tensor) -> Iterator[Tensor]:
 def tensors_of(file: Path) -> dict[str, Tensor]:
     """Its matrices are lazy."""
     tensors = {}
-    with safetensors.safe_open(file, "pt") as held:
-        mapped = {name: held.get_tensor(name) for name in held.keys()}  # noqa: SIM118
-    for name in [name.removesuffix(CODES) for name in mapped if name.endswith(CODES)]:
-        codes, scales = mapped.pop(name + CODES), mapped.pop(name + SCALES, None)
-        if scales is None or name in mapped or not (form := Form.of(codes, scales)):
+    with opened(file) as held:
+        outlines = {name: _declared(held.get_slice(name)) for name in held.keys()}  # noqa: SIM118
+    for name in [name.removesuffix(CODES) for name in outlines if name.endswith(CODES)]:
+        codes, scales = outlines.pop(name + CODES), outlines.pop(name + SCALES, None)
+        if scales is None or name in outlines or not (form := Form.of(codes, scales)):
             raise ModelError(f"{name} in {file} is not as `enbanc quantize` writes it: convert it again")
         tensors[name] = _whole(Entry(file, name, form), form.grown(scales))
-    for name, tensor in mapped.items():
+    for name, tensor in outlines.items():
         lazy = tensor.dim() > 1 and tensor.is_floating_point()
-        tensors[name] = _whole(Entry(file, name, None), tensor.shape) if lazy else tensor.clone()
+        entry = Entry(file, name, None)
+        tensors[name] = _whole(entry, tensor.shape) if lazy else entry.stored()
     return tensors
 
 

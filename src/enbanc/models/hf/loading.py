@@ -1,6 +1,7 @@
 """Loads a folder with Transformers and PEFT. What they would skip with a warning stops the load."""
 
 import contextlib
+import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -36,6 +37,25 @@ def pretrained(folder: Path, *, attention: str | None, tables: Any = None) -> An
 
 
 @contextlib.contextmanager
+def unchanged(folder: Path) -> Iterator[None]:
+    """Weights are read several times, so a copy over them could give a model that is neither old nor new."""
+    homes = folder, base_of(folder)
+
+    def stamps() -> set[tuple[int, int, int]]:
+        files = [path.stat() for home in homes for path in home.glob("*.safetensors") if path.exists()]
+        return {(each.st_ino, each.st_size, each.st_mtime_ns) for each in files}
+
+    before = stamps()
+    try:
+        yield
+    finally:
+        if stamps() != before:
+            raise ModelError(
+                f"the weights of {folder} changed while they were loaded: let the copy end first"
+            )
+
+
+@contextlib.contextmanager
 def _without_adapter(folder: Path) -> Iterator[Path]:
     """Transformers would load an adapter beside the weights, and then report on its keys alone."""
     if not (folder / ADAPTER_CONFIG).exists():
@@ -53,7 +73,7 @@ def _from_files(folder: Path, files: list[Path], lazy: bool, **options: Any) -> 
     config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
     if any(getattr(each, "quantization_config", None) for each in (config, config.get_text_config())):
         with _without_adapter(folder) as view:
-            return transformers.AutoModelForCausalLM.from_pretrained(view, **options)
+            return transformers.AutoModelForCausalLM.from_pretrained(view, disable_mmap=True, **options)
     with torch.device("meta"):  # Only the architecture's own class takes tensors.
         outline = transformers.AutoModelForCausalLM.from_config(config, trust_remote_code=False)
     tensors = {name: tensor for file in files for name, tensor in tensors_of(file).items()}
@@ -104,9 +124,12 @@ def _adapted(network: Any, folder: Path, base: Path) -> Any:
 
     contents.require_adapter_applied(folder, base)
     try:
-        adapted = peft.PeftModel.from_pretrained(network, folder, local_files_only=True)
+        with tempfile.TemporaryDirectory() as copy:  # PEFT maps the file, so nobody else may write to it.
+            for name in ADAPTER_CONFIG, peft.utils.SAFETENSORS_WEIGHTS_NAME:
+                shutil.copy(folder / name, copy)
+            adapted = peft.PeftModel.from_pretrained(network, copy, local_files_only=True)
+            held = peft.utils.load_peft_weights(copy, "cpu")
         needed = peft.get_peft_model_state_dict(adapted, save_embedding_layers=False).keys()
-        held = peft.utils.load_peft_weights(str(folder), "cpu")
         unmatched = sorted(needed - held.keys())
         unmatched = unmatched or sorted(peft.set_peft_model_state_dict(adapted, held).unexpected_keys)
     except Exception as error:  # PEFT and its parsers raise many kinds

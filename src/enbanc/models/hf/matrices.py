@@ -1,6 +1,5 @@
 """Turns a network's matrices into panels, each once."""
 
-import functools
 import hashlib
 from collections.abc import Iterator
 from typing import Any
@@ -39,9 +38,7 @@ class Matrices:
         if not (form := _form(matrix)):
             read = reader(matrix)
             return self._packer.floats(matrix.shape, lambda piece: read(piece).numpy())
-        codes, scales = (
-            matrix.recipe.reader(functools.partial(Entry.mapped, suffix=each)) for each in (CODES, SCALES)
-        )
+        codes, scales = map(matrix.recipe.reader, (CODES, SCALES))
         return self._packer.integers(
             matrix.shape,
             form.bits,
@@ -61,8 +58,8 @@ def _form(matrix: Tensor) -> Form | None:
     if len(forms) != 1 or None in forms:
         return None
     form = Form.of(
-        matrix.recipe.made(lambda entry: entry.mapped(CODES).to("meta")),
-        matrix.recipe.made(lambda entry: entry.mapped(SCALES).to("meta")),
+        matrix.recipe.made(lambda entry: entry.outline(CODES)),
+        matrix.recipe.made(lambda entry: entry.outline(SCALES)),
     )
     return form if form and form.axis == INNER else None
 
@@ -70,7 +67,7 @@ def _form(matrix: Tensor) -> Form | None:
 def _as_stored(tensor: Lazy) -> Iterator[Tensor]:
     for entry in tensor.recipe.entries():
         for suffix in (CODES, SCALES) if entry.form else ("",):
-            yield entry.mapped(suffix)
+            yield entry.stored(suffix)
 
 
 def digest_of(network: Any) -> bytes:

@@ -16,11 +16,13 @@ import structlog
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
 from enbanc.domain.roster import Vocabulary
 from enbanc.models.base import Model, States, Stretches
-from enbanc.models.card import CARD, Card, ModelError, format_1_tokenizer, load_tokenizer, read_json
+from enbanc.models.card import CARD, Card, ModelError, fingerprinted_vocabularies, load_tokenizer, read_json
 from enbanc.models.hf.attention import PAGE, ROW
 from enbanc.models.hf.cache import Cache, Shape
+from enbanc.models.hf.contents import unportable
 from enbanc.models.hf.half import HALF
 from enbanc.models.hf.lists import Lister
+from enbanc.models.hf.loading import unchanged
 from enbanc.models.hf.lookahead import Lookahead
 from enbanc.models.hf.machine import ROWS, Float16Overflow, Machine
 from enbanc.models.hf.native import FLOAT
@@ -53,9 +55,10 @@ class TransformersModel(Model):
         self._budget = _setting("ENBANC_KV_CACHE_MIB", 4096) << 20
         threads = max(_setting("ENBANC_THREADS", min(4, _cores())), 1)
         native_tables = (folder / CARD).exists() and read_json(folder / CARD, _Card).native_tables
-        network = load_network(folder, self.vocabulary.size, native_tables=native_tables)
+        with unchanged(folder):
+            network = load_network(folder, self.vocabulary.size, native_tables=native_tables)
         gc.collect()  # PyTorch's copy of the weights hangs on cycles
-        self.context = network.context
+        self.context, self.unportable = network.context, unportable(folder)
         self._machine = Machine(network.graph, self.vocabulary.size, threads)
         self._lookahead = Lookahead(self._machine)
         self._lister = Lister(self.vocabulary.size, threads, self._machine.helpers)
@@ -67,13 +70,12 @@ class TransformersModel(Model):
         except Float16Overflow:  # It would fail on most texts.
             self._keep_states_in(FLOAT)
             profile = self._profile()
-        # Conventions are the roster's and change no probability. Rosters know models by this form.
-        vocabulary, steps = format_1_tokenizer(folder).vocabulary, network.graph.digest()
-        identity = (ARITHMETIC, vocabulary, self.context, network.digest, profile, steps)
+        vocabularies, steps = fingerprinted_vocabularies(folder), network.graph.digest()
         windows = [layer.window for layer in self._layers]
-        self.fingerprint = _fingerprint((*identity, windows, network.short_context))
-        if network.graph.is_plain():
-            self.formers = self._as_released(network, vocabulary, steps)
+        identity = self.context, network.digest, profile, steps, windows, network.short_context
+        self.fingerprint, *others = (_fingerprint((ARITHMETIC, each, *identity)) for each in vocabularies)
+        released = self._as_released(network, vocabularies[-1], steps) if network.graph.is_plain() else []
+        self.formers = [*map(self._named, others), *released]
 
     def widened(self) -> "TransformersModel":
         """The same network with caches of its own, in float32. Its scores are not this fingerprint's."""
@@ -166,14 +168,18 @@ class TransformersModel(Model):
 
     def _as_released(self, network: Network, vocabulary: Vocabulary, steps: bytes) -> list[Model]:
         """This model as 0.3 and as 0.2 computed and named it."""
-        wide, formers = self.widened(), list[Model]()
+        wide = self.widened()
         wide.context = network.cut_context
         identity = (_FLOAT32_ARITHMETIC, vocabulary, wide.context, network.digest, wide._profile())
         graphs = dict.fromkeys(filter(None, (steps, network.reversed_graph)))
-        for known in [*((*identity, graph) for graph in graphs), identity]:
-            formers.append(copy.copy(wide))
-            formers[-1].fingerprint = _fingerprint(known)
-        return formers
+        known = [*((*identity, graph) for graph in graphs), identity]
+        return [wide._named(_fingerprint(each)) for each in known]
+
+    def _named(self, fingerprint: str) -> Model:
+        """It shares this model's caches."""
+        same = copy.copy(self)
+        same.fingerprint = fingerprint
+        return same
 
     def _holding(self, handle: int, prefix: I32, ahead: int = 0) -> Cache:
         cache = self._caches.get((handle, len(prefix) + ahead > self._short))

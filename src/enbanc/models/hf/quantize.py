@@ -43,7 +43,7 @@ def quantize(folder: Path, out: Path, bits: int, progress: Progress) -> None:
                 tensors[name + CODES], tensors[name + SCALES] = _quantized(entry, forms[entry])
                 progress("Quantizing", done := done + 1, len(forms))
             else:
-                tensors[name] = entry.mapped().clone()
+                tensors[name] = entry.stored()
         try:
             save_file(tensors, out / file.name, {"format": "pt"})
         except SafetensorError as error:
@@ -85,7 +85,7 @@ def _becomes_inner(matrix: Lazy, axis: int) -> bool:
     """Whether whole blocks along this axis of its entries lie along the matrix's inner index."""
 
     def scales(entry: Entry) -> Tensor:
-        return entry.mapped().to("meta").unflatten(axis, (-1, BLOCK)).select(axis, 0)
+        return entry.outline().unflatten(axis, (-1, BLOCK)).select(axis, 0)
 
     try:
         return bool(Form(8, INNER).grown(matrix.recipe.made(scales)) == matrix.shape)
@@ -94,7 +94,7 @@ def _becomes_inner(matrix: Lazy, axis: int) -> bool:
 
 
 def _quantized(entry: Entry, form: Form) -> tuple[Tensor, Tensor]:
-    weights, across = entry.mapped(), -3 - form.axis
+    weights, across = entry.stored(), -3 - form.axis
     pieces = weights.split(-(-_PIECE * weights.shape[across] // weights.numel()), across)
     if not all(piece.float().isfinite().all() for piece in pieces):
         raise ModelError(f"{entry.name} in {entry.file} has weights that are not numbers")

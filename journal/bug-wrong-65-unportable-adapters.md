@@ -1,0 +1,13 @@
+# WRONG-65: adapters whose scores follow the processor were seated
+
+**Found** with [OTHER-27](bug-other-27-model-folders.md). A PiSSA or OLoRA adapter failed `worker check`, but could still enter a roster. A twin, an audit or the reference on another kind of processor could then not reproduce its sessions.
+
+**Cause.** PEFT factorises the base at each load, and only the check knew it. No blend was mixed: the fingerprint covers the factorised weights, so another processor's server is refused.
+
+**Fix.** The model's offer carries the reason. The gateway and `enbanc up` put it in no roster unless one has had it for that firm, and a first `worker join` refuses it.
+
+**Tests.** `test_a_model_whose_scores_follow_the_processor_gets_no_new_seat` and `test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check`.
+
+**Rejected.** Refusing to load it would strand the sessions and audits of rosters that have it. A factorisation of our own would give those rosters other scores.
+
+**Limits.** A firm that has such a seat keeps it until it rolls out a merged model. A worker or gateway of 0.4 does not know the reason.
