@@ -328,12 +328,15 @@ def test_a_window_goes_in_several_parcels_so_that_the_port_need_not_wait_for_ack
 
 
 def test_sessions_outside_the_span_come_into_it_without_being_read_again(monkeypatch):
-    monkeypatch.setattr(MadeUp, "context", 700)
-    rig = Linked(6, max_tokens=400)
+    """These models take no time, so a measured cost would be noise, and could make a server seem slow."""
+    monkeypatch.setattr("enbanc.worker.meter._measure", lambda *_: (0.02, 10, 1e-8, True))
+    monkeypatch.setattr(MadeUp, "context", 600)
+    rig = Linked(6, max_tokens=300)
     rig.engine.keep_to(Span(0, 1 / 6))
     assert list(rig.rounds(20).values()) == [{0}] * SESSIONS
     read = sum(rig.reads)
     rig.engine.keep_to(Span(2 / 6, 3 / 6))
-    assert any(list(rig.rounds(5).values()) == [{2}] * SESSIONS for _ in range(20))
+    rig.rounds(round(1.8 / STEP_S))
+    assert list(rig.rounds(6).values()) == [{2}] * SESSIONS
     assert sum(rig.reads) - read < SESSIONS * PROMPT / 4
     rig.assert_ends_right()

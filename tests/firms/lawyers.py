@@ -76,6 +76,7 @@ class Lawyers:
                 if draft is None or draft.done:
                     status, session = await witness.call("POST", "/v1/sessions", json=body)
                     assert status in (201, 503), session
+                    assert status == 201 or session["error"]["code"] not in ("draining", "isolated"), session
                     if status == 201:
                         self._drafts.append(draft := _Timed(body, session["id"], times=self._times[number]))
                 if draft and not draft.done:
@@ -87,14 +88,13 @@ class Lawyers:
     def _outage(self) -> Iterator[None]:
         """A gateway that stops ends its streams, refuses connections, and says `draining` on open ones.
 
-        One that has no coordinator says `isolated` whenever its store takes over a second.
+        One that has no coordinator says `isolated` whenever its store takes over a second. Both happen
+        only while the operator restarts, so at any other time they are failures.
         """
-        expected = "the stream ended without done", '"code":"draining"'
-        expected += ('"code":"isolated"',) * self._no_coordinator
+        expected = "the stream ended without done", "draining", "isolated"
         try:
             yield
-        except aiohttp.ClientError:
-            pass
-        except AssertionError as error:
-            if not any(words in str(error) for words in expected):
+        except (aiohttp.ClientError, AssertionError) as error:
+            is_outage = isinstance(error, aiohttp.ClientError) or any(x in str(error) for x in expected)
+            if not (is_outage and self._no_coordinator):
                 raise

@@ -20,6 +20,8 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.tables.standing import ServerId, Standings
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig, until
+from tests.replica.by_hand import repaired_by_hand
+from tests.replica.trio import Trio
 from tests.store.harm import by_key, lose, unrepaired
 from tests.store.samples import roster
 
@@ -27,9 +29,15 @@ Read = tuple[Client, str, Any]
 """Who asks, the path, and the body of a POST."""
 
 
-@pytest.fixture(params=["sqlite", pytest.param("own", marks=pytest.mark.heavy)])
+@pytest.fixture(
+    params=["sqlite", *(pytest.param(kind, marks=pytest.mark.heavy) for kind in ("own", "replicated"))]
+)
 def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
-    yield from unrepaired(request.param, tmp_path)
+    if request.param == "replicated":
+        with Trio(tmp_path) as trio:
+            yield from repaired_by_hand(trio)
+    else:
+        yield from unrepaired(request.param, tmp_path)
 
 
 async def write(rig: Rig, session: str, *words: str) -> None:

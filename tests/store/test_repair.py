@@ -17,6 +17,7 @@ from enbanc.store.integrity.inventory import Loss
 from enbanc.store.tables.accounts import key_id
 from enbanc.store.tables.sessions import Conditions
 from enbanc.store.tables.standing import ServerId, Standings
+from tests.replica.by_hand import repaired_by_hand
 from tests.store.harm import lose, unrepaired
 from tests.store.samples import ROSTER, accepts, append, claim, create, request, roster, tokens
 from tests.store.server import Server
@@ -24,9 +25,14 @@ from tests.store.server import Server
 TEXT = list(range(1000, 1610))
 
 
-@pytest.fixture(params=["sqlite", pytest.param("own", marks=pytest.mark.heavy)])
+@pytest.fixture(
+    params=["sqlite", *(pytest.param(kind, marks=pytest.mark.heavy) for kind in ("own", "replicated"))]
+)
 def address(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[str]:
-    yield from unrepaired(request.param, tmp_path)
+    if request.param == "replicated":
+        yield from repaired_by_hand(request.getfixturevalue("replicated"))
+    else:
+        yield from unrepaired(request.param, tmp_path)
 
 
 async def written(store: Store, user: str = "ann") -> Session:
