@@ -179,6 +179,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [first-figures](first-figures.md) | The first release's speeds |
 | [second-figures](second-figures.md) | The second release's speeds |
 | [third-figures](third-figures.md) | Runs of 0.3.0, and on the way to 0.4.0 |
+| [cost-of-fixes](cost-of-fixes.md) | Runs of the fixes after 0.4.0, in turn with that release |
 | [round-costs](round-costs.md) | What the fixes of 0.3.0 cost in speed |
 
 ## Checks

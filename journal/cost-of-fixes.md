@@ -1,0 +1,13 @@
+# What the fixes after 0.4.0 cost
+
+Each case ran three times on each commit, in turn, on a virtual machine with 32 AMD EPYC vCPUs that ran nothing else. Every run is here. Speeds are tokens a second for one session.
+In a run with a star, the processors waited over 100 s in all for their host.
+
+    ./run bench peak --conditions large-models --seed 1 --compare 3
+
+| Commit | Slowest 1% | Median | First token, p99 | Longest pause, p99 | Processor time |
+| --- | --- | --- | --- | --- | --- |
+| 988ffa1c | 16.13\*, 20.10, 19.97 | 20.25\*, 23.03, 22.84 | 1.25, 1.20, 1.20 s | 1.04, 0.95, 1.05 s | 3,866, 3,985, 3,988 s |
+| 51bb8d78 | 16.56\*, 19.14, 19.92 | 18.90\*, 21.69, 22.63 | 1.23, 1.19, 1.19 s | 1.03, 1.10, 1.08 s | 3,974, 4,125, 4,086 s |
+
+No session queued, and none of those compared differed from the reference.
