@@ -254,10 +254,11 @@ async def test_the_seats_of_a_retired_roster_can_return_under_a_new_id(rig: Rig)
     assert current.id != first.id
 
 
-async def test_a_fingerprint_with_other_scores_for_the_same_weights_is_seated_only_by_name(rig: Rig) -> None:
+@pytest.mark.parametrize("scores", ["", "other"])
+async def test_another_fingerprint_for_the_same_weights_is_seated_only_by_name(rig: Rig, scores: str) -> None:
     rig.puppet.offer({"firm-01": ["narrow", "model-1"]})
     present, former = offers = rig.puppet.servers[0].offers
-    offers[:] = replace(present, probe="other scores"), replace(former, successor="narrow")
+    offers[:] = replace(present, probe=former.probe + scores), replace(former, successor="narrow")
     rig.puppet.report([])
 
     async def offered() -> bool:

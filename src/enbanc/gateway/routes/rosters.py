@@ -150,7 +150,7 @@ async def _plan(gateway: Gateway, new: NewRoster) -> tuple[Roster, int]:
 async def _offers(gateway: Gateway, seats: Sequence[Seat] = ()) -> _Offers:
     """A model with two fingerprints goes by those that a roster has had, or else by its present one.
 
-    If the present one scores in another way, as with 16-bit state, one of `seats` can ask for it by name.
+    One of `seats` can ask for the present one by name.
     """
     named = {(seat.firm, seat.model) for seat in seats}
     seated = {
@@ -166,10 +166,8 @@ async def _offers(gateway: Gateway, seats: Sequence[Seat] = ()) -> _Offers:
         for former in [offer for offer in models.values() if offer.successor]:
             if (firm, former.model) not in seated:
                 del models[former.model]
-            elif (firm, former.successor) not in seated:
-                same = models.get(former.successor, former).probe == former.probe
-                if same or (firm, former.successor) not in named:
-                    models.pop(former.successor, None)
+            elif (firm, former.successor) not in seated | named:
+                models.pop(former.successor, None)
     return dict(offers)
 
 
