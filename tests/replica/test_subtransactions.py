@@ -1,10 +1,12 @@
 """enbanc makes no subtransactions in PostgreSQL, but another client of its database may."""
 
+import asyncio
 import contextlib
 import os
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
 
+import asyncpg
 import pytest
 
 from enbanc.replica.election.timelines import file_name
@@ -96,3 +98,40 @@ async def test_a_database_opens_though_savepoints_have_outlasted_its_log(tmp_pat
         await trio.logged(standby, "waiting for WAL to become available", since)
         async with superuser(trio, standby):
             pass
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=asyncpg.UndefinedTableError, reason="no archive mends the catalogue")
+async def test_a_row_of_the_catalogue_that_every_node_has_lost_comes_back(trio: Trio) -> None:
+    """That is what a blank page of it leaves, once the primary has used the page again."""
+    await trio.healthy()
+    async with loaded(trio.address):
+        await trio.archived()
+    with contextlib.ExitStack() as stack:
+        stack.callback((admin := await administrator(trio, (await trio.healthy())[0])).terminate)
+        row = "FROM pg_class WHERE relname = 'rosters'"
+        await admin.execute(f"CREATE TEMP TABLE kept AS SELECT * {row}; DELETE {row}")
+        try:
+            await trio.command("repair", "--store", trio.address)
+            await admin.execute("SELECT FROM enbanc.rosters")
+        finally:
+            await admin.execute(f"INSERT INTO pg_class SELECT * FROM kept WHERE NOT EXISTS (SELECT {row})")
+
+
+@pytest.mark.heavy
+async def test_a_standby_restarts_under_load_after_a_very_large_record(trio: Trio) -> None:
+    """Its first check takes longer to read that than replay usually waits for a query."""
+    primary, standby, _ = await trio.healthy()
+
+    async def churn() -> None:
+        while True:
+            await outsider.execute("UPDATE public.counts SET n = n + 1; SELECT pg_sleep(0.01)")
+
+    with contextlib.ExitStack() as stack:
+        stack.callback((outsider := await administrator(trio, primary)).terminate)
+        await outsider.execute("CREATE TABLE public.counts AS SELECT generate_series(1, 50) AS n")
+        await outsider.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 40000000))")
+        stack.callback(asyncio.create_task(churn()).cancel)
+        trio.kill(standby)
+        trio.start(standby)
+        assert standby in await trio.healthy()

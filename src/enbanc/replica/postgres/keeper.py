@@ -369,8 +369,8 @@ class Keeper:
         return "restart"
 
     async def _tune(self) -> None:
-        wanted = self._member.duty(), self._member.members.announcement
-        if wanted != (self._settings.duty, self._settings.nodes):
+        wanted = self._member.duty(), self._member.members.announcement, self._member.inspected
+        if wanted != (self._settings.duty, self._settings.nodes, self._settings.inspected):
             self._settings.assume(*wanted)
             probe = Probe(self._config.node, self._disk, self._config.failover_after_s)
             with contextlib.closing(probe):

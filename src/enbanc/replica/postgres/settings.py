@@ -58,6 +58,7 @@ class Settings:
     def __init__(self, config: StoreConfig, bind: str, disk: Disk) -> None:
         self.duty: Duty = "standby"
         self.nodes = ""
+        self.inspected = False
         self._disk = disk
         self._fixed = SHARED | {
             "listen_addresses": bind,
@@ -67,7 +68,6 @@ class Settings:
             "max_slot_wal_keep_size": SHARED["wal_keep_size"],
             "wal_log_hints": "on",
             "wal_compression": "on",
-            "max_standby_streaming_delay": "500ms",  # a node cannot vote until it has replayed its log
             "synchronous_standby_names": NOBODY,
             "wal_receiver_status_interval": "1s",
             "wal_retrieve_retry_interval": "100ms",
@@ -105,9 +105,11 @@ class Settings:
             self._disk.write(self._disk.settings / name, text)
         self.assume("standby")
 
-    def assume(self, duty: Duty, nodes: str = "") -> None:
+    def assume(self, duty: Duty, nodes: str = "", inspected: bool = False) -> None:
         """It takes effect when PostgreSQL next reloads. Clients read `nodes` to follow the members."""
-        values = {**self._fixed, **_CHECKPOINTS[duty], NODES_SETTING: nodes}
+        # A vote waits for replay, but also for the first check, which replay must therefore not cancel.
+        delay = {"max_standby_streaming_delay": "500ms" if inspected else "10min"}
+        values = {**self._fixed, **_CHECKPOINTS[duty], **delay, NODES_SETTING: nodes}
         text = "".join(f"{name} = {quoted(value)}\n" for name, value in values.items())
         self._disk.write(self._disk.settings / "next.conf", text).replace(self._disk.settings / _OURS)
-        self.duty, self.nodes = duty, nodes
+        self.duty, self.nodes, self.inspected = duty, nodes, inspected
