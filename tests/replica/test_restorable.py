@@ -117,6 +117,7 @@ async def test_what_a_release_shipped_is_restored_and_then_continued(
         await note(trio, "old")
         trio.kill()
         assert await restored_note(trio, far) == "old"
+        overwritten(8, b"rotten")(max(far.rglob("0*.history")))  # which must not keep the store waiting
         trio.start()
         await note(trio, "new")
         trio.kill()
@@ -136,10 +137,16 @@ async def test_files_that_vanish_off_site_are_shipped_again(tmp_path: Path, far:
         await until(lambda: all(map(Path.exists, gone)) and any(far.rglob(first_parts)), 0.5)
         assert await restored_note(trio, far) == "kept"
 
+        near = max((trio.folder((await trio.healthy())[0]) / "archive").rglob("0*.history"))
+        right = near.read_bytes()
+        for history in gone[0], near:  # No checksum covers these.
+            overwritten(20, b"\xff\0")(history)
+        rotten = gone[0].read_bytes()
+        await until(lambda: gone[0].read_bytes() != rotten, 0.5)
         old = labels(far)
         for file in far.glob("backup/*/*F/bundle/1"):
             file.unlink()
-        await until(lambda: labels(far)[-1] not in old, 0.5)
+        await until(lambda: labels(far)[-1] not in old and near.read_bytes() == right, 0.5)
         await shipped(trio.address)
         trio.kill()
         assert await restored_note(trio, far) == "kept"

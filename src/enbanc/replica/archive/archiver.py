@@ -184,7 +184,7 @@ class Archiver:
                 self._open = False
                 await self._expire(self._held, place)
                 with contextlib.suppress(NoRoom):  # Another node's newer backup may make room.
-                    await self._push(place)
+                    await self._push(place, survey=survey)
                 for node in self._sources() if survey else ():
                     async with mirror.source(node, self.repository, self._disk) as other:
                         if other:
@@ -283,7 +283,7 @@ class Archiver:
             await self.repository.keep(kept, held)
             self._held = await self.repository.catalog()
 
-    async def _push(self, place: Place) -> None:
+    async def _push(self, place: Place, *, survey: bool = False) -> None:
         history, held = place.history, self._held
         if not (held.backups or self._in_use):
             if not any(path.endswith(MANIFEST) for path in held.sizes):  # There is nothing to replay it on.
@@ -293,8 +293,12 @@ class Archiver:
         files = self._disk.timelines.leading_to(place.lsn - SEGMENT, history.timeline)
         wanted = [file for file in reversed(files) if parse_name(file.name)[1] >= first]
         # The histories of skipped timelines are empty, and a restore that names its timeline reads only that.
-        for file in self._disk.timelines.history_file(history.timeline), *wanted:
-            if file.name not in held.log and (file.suffix or await is_sound(self._disk.programs, file)):
+        own = self._disk.timelines.history_file(history.timeline)
+        if survey or own.name not in held.log:
+            await self.repository.keep_history(own)
+            self._held = await self.repository.catalog()
+        for file in wanted:
+            if file.name not in held.log and await is_sound(self._disk.programs, file):
                 self.repository.require_room(self._held, SEGMENT)
                 await self.repository.push(file)
                 self._held = await self.repository.catalog()

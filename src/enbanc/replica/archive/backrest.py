@@ -2,8 +2,10 @@
 
 import abc
 import asyncio
+import contextlib
 import re
 import shutil
+import tempfile
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 
@@ -11,6 +13,8 @@ import structlog
 
 from enbanc.files import write_private
 from enbanc.replica.archive.catalog import BACKUPS, MANIFEST, STANZA, Backup, Catalog
+from enbanc.replica.archive.failures import Hindrance
+from enbanc.replica.election.timelines import is_history
 from enbanc.replica.postgres.disk import Disk
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 from enbanc.wire import address
@@ -50,6 +54,8 @@ class BackRest(abc.ABC):
         self._programs = programs
         self._settings = settings
         self._env = {"TZ": "UTC"}  # for the labels
+        self._histories: dict[tuple[str, int], bytes] = {}
+        """As each file was when it was first read, since the node's own may rot too."""
         self.spoiled: set[str] = set()
         """The labels of backups, and the names of files of log, that `verify` could not read back."""
 
@@ -97,6 +103,23 @@ class BackRest(abc.ABC):
             await self.discard(path)
         await self._run("archive-push", file)
         self.spoiled.discard(file.name)
+
+    async def keep_history(self, file: Path) -> None:
+        """Reads a timeline's history back, and pushes it unless it is right. No checksum covers one."""
+        number, found = await asyncio.to_thread(lambda: (file.stat().st_ino, file.read_bytes()))
+        right, held = self._histories.setdefault((file.name, number), found), b""
+        with tempfile.TemporaryDirectory(dir=self._settings.parent) as folder:
+            await asyncio.to_thread(self._programs.hand_over, Path(folder))
+            copy = Path(folder, file.name)
+            with contextlib.suppress(ProgramFailed):
+                held = await asyncio.to_thread(copy.read_bytes) if await self.get(copy) else b""
+            if not is_history(right):
+                if not is_history(held):
+                    raise Hindrance("the node's history of timelines is damaged, so replace its disk")
+            elif held != right:
+                await asyncio.to_thread(write_private, copy, right)
+                await asyncio.to_thread(self._programs.hand_over, copy)
+                await self.push(copy)
 
     async def get(self, file: Path) -> bool:
         """Writes the file of log with that name there, if the repository has it."""

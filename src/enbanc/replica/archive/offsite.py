@@ -11,12 +11,14 @@ from enbanc.replica.archive.catalog import INFO, STANZA, Catalog
 from enbanc.replica.archive.failures import Hindrance, NoRoom
 from enbanc.replica.archive.location import Location
 from enbanc.replica.archive.plan import Part, Plan, covering
-from enbanc.replica.election.timelines import SEGMENT, History, forks, parse_lsn, parse_name
+from enbanc.replica.election.timelines import SEGMENT, History, is_history, parse_forks, parse_lsn, parse_name
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 
 _SILENCE_S = 10
 _UNREADABLE = 99
 """The status that `info` gives in place of an error."""
+_GARBLED = 95
+"""That of a file which cannot be deciphered."""
 
 
 class Holdings(NamedTuple):
@@ -76,10 +78,19 @@ class Offsite(BackRest):
         self._log = f"archive/{STANZA}/{stanza['archive'][-1]['id']}"
         history = History(1, {})
         for name in (await self._run("repo-ls", r"--filter=\.history$", self._log)).split()[-1:]:
-            await self._run("repo-get", f"{self._log}/{name}", into=self._scratch / name)
-            history = History(timeline := int(name[:8], 16), forks(self._scratch, timeline))
+            history = History(int(name[:8], 16), await self._forks(name))
         starts = [parse_lsn(each["lsn"]["start"]) for each in stanza["backup"]]
         return Holdings(starts, history, stanza["archive"][-1]["max"])
+
+    async def _forks(self, name: str) -> dict[int, int]:
+        """None, if that history is damaged. A primary that descends from it then ships its own."""
+        try:
+            await self._run("repo-get", f"{self._log}/{name}", into=(fetched := self._scratch / name))
+        except ProgramFailed as error:
+            if error.status != _GARBLED:
+                raise
+            return {}
+        return parse_forks(content.decode()) if is_history(content := fetched.read_bytes()) else {}
 
     async def _listing(self) -> Catalog:
         listing = json.loads(await self._run("repo-ls", "--recurse", "--output=json"))

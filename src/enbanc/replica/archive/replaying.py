@@ -53,8 +53,9 @@ class Archive:
     async def gather_end(self, node: Path | None) -> None:
         plan, history = self._plan, self._history
         names = *self._held.log, *(part.file for part in parts_in(self._held))
-        if any(int(name[:8], 16) > history.timeline for name in names):
-            raise Hindrance("the history of its last timeline is missing")
+        damaged = history.timeline > 1 and not history.forks
+        if damaged or any(int(name[:8], 16) > history.timeline for name in names):
+            raise Hindrance("the history of its last timeline is missing or damaged")
         tail = await self._offsite.tail(plan)
         if tail:
             self._last_files = [self._data.with_name(history.file(plan.whole))]

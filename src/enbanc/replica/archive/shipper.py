@@ -187,7 +187,7 @@ class Shipper:
 
     async def _push_history(self, history: History) -> None:
         if history.forks:
-            await self._offsite.push(self._disk.timelines.history_file(history.timeline))
+            await self._offsite.keep_history(self._disk.timelines.history_file(history.timeline))
 
     async def _inherits(self, held: Holdings, history: History) -> bool:
         """A store that went on from old disks would bury the archive's later commits under its own history.
@@ -271,8 +271,7 @@ class Shipper:
             began, part, self._shipped = time.monotonic(), self._part, set()
             held = self._held = await self._offsite.catalog()
             ours = [each for each in held.backups if history.includes(each.timeline, each.stop)]
-            if self._disk.timelines.history_file(history.timeline).name not in held.log:
-                await self._push_history(history)
+            await self._push_history(history)
             plan = Plan.of(held, history)
             if part.file == history.file(plan.whole) and plan.unbroken < part.stop:
                 await self._push_part(part._replace(start=0))

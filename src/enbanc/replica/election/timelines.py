@@ -16,6 +16,7 @@ from enbanc.replica.election.rules import Promise, Term
 SEGMENT = records.SEGMENT
 _PREFIX = "promised-"
 _FORK = re.compile(r"^(\d+)\t([0-9A-F]+/[0-9A-F]+)", re.MULTILINE)
+_HISTORY = re.compile(rb"(\d+\t[0-9A-F]+/[0-9A-F]+\t[ -~]*\n+)+")
 
 
 class History(NamedTuple):
@@ -142,6 +143,10 @@ def forks(log: Path, timeline: int) -> dict[int, int]:
 
 def parse_forks(text: str) -> dict[int, int]:
     return {int(parent): parse_lsn(end) for parent, end in _FORK.findall(text)}
+
+
+def is_history(content: bytes) -> bool:
+    return bool(_HISTORY.fullmatch(content))
 
 
 def file_name(timeline: int, lsn: int) -> str:
