@@ -92,6 +92,8 @@ def test_a_node_knows_how_much_of_its_log_a_quorum_had(nodes: str, others: list[
         (History(4, {2: 100, 3: 499}), True),
         (History(4, {2: 100}), True),
         (History(4, {2: 90, 3: 900}), True),
+        (History.parse(4, "2\t0/64\twhy\n# cold\n\n3\t0/900\twhy\n"), False),
+        (History.parse(4, "# cold\n\n2\t0/64\twhy\n\n3\t0/900\twhy\n"), True),
     ],
 )
 def test_a_history_that_lacks_confirmed_log_is_known(theirs: History, lacks: bool) -> None:
@@ -106,6 +108,15 @@ def test_a_disk_confirms_nothing_on_another_timeline_of_the_same_number() -> Non
     assert (member.has_rival_timeline, member._condition().position) == (False, (3, 500))
     member.term = Term("of old disks", False, 1, 3)
     assert (member.has_rival_timeline, member._condition().position) == (True, EMPTY)
+
+
+def test_a_disk_does_not_follow_what_descends_from_another_timeline_of_the_same_number() -> None:
+    member, _ = member_among("abc", heard := {})
+    member._note_confirmed()
+    member.term = Term("later", False, 1, 4)
+    for marked, rival in (3, False), (2, True):
+        heard[1] = Status(name="", role="primary", marks={marked: "cold"})
+        assert member.has_rival_timeline == rival
 
 
 def test_a_damaged_copy_counts_while_its_node_restarts() -> None:

@@ -216,6 +216,14 @@ async def test_old_disks_leave_an_archive_that_has_more_alone(tmp_path: Path, di
             trio.swap_disk(index, "old" if (tmp_path / f"old {index}").exists() else "empty")
         trio.start()
         await shipped(trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure)
+        if disks != "a standby's":  # Its log outgrows the archive's, and then it fails over.
+            await fill_log(trio, 6)
+            trio.kill(former := (await trio.healthy())[0])
+            trio.start(former)
+            await trio.healthy()
+            await shipped(
+                trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure
+            )
         status, shown = await command("status", "--store", trio.address)
         with pytest.raises(StoreError):
             async with await open_store(trio.address, patience_s=2) as store:

@@ -11,7 +11,7 @@ from enbanc.replica.archive.catalog import INFO, STANZA, Catalog
 from enbanc.replica.archive.failures import Hindrance, NoRoom
 from enbanc.replica.archive.location import Location
 from enbanc.replica.archive.plan import Part, Plan, covering
-from enbanc.replica.election.timelines import SEGMENT, History, is_history, parse_forks, parse_lsn, parse_name
+from enbanc.replica.election.timelines import SEGMENT, History, is_history, parse_lsn, parse_name
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 
 _SILENCE_S = 10
@@ -30,8 +30,7 @@ class Holdings(NamedTuple):
     """The name of the newest whole file of log."""
 
     def leads_to(self, history: History) -> bool:
-        own = self.history
-        return not own or (history.includes(own.timeline, 0) and own.forks.items() <= history.forks.items())
+        return not self.history or self.history.leads_to(history)
 
     def whole_until(self, history: History) -> int:
         """Where its whole files of that history's log end, or 0 if it has none."""
@@ -78,19 +77,19 @@ class Offsite(BackRest):
         self._log = f"archive/{STANZA}/{stanza['archive'][-1]['id']}"
         history = History(1, {})
         for name in (await self._run("repo-ls", r"--filter=\.history$", self._log)).split()[-1:]:
-            history = History(int(name[:8], 16), await self._forks(name))
+            history = History.parse(int(name[:8], 16), await self._read_history(name))
         starts = [parse_lsn(each["lsn"]["start"]) for each in stanza["backup"]]
         return Holdings(starts, history, stanza["archive"][-1]["max"])
 
-    async def _forks(self, name: str) -> dict[int, int]:
-        """None, if that history is damaged. A primary that descends from it then ships its own."""
+    async def _read_history(self, name: str) -> str:
+        """Nothing, if it is damaged. A primary that descends from it then ships its own."""
         try:
             await self._run("repo-get", f"{self._log}/{name}", into=(fetched := self._scratch / name))
         except ProgramFailed as error:
             if error.status != _GARBLED:
                 raise
-            return {}
-        return parse_forks(content.decode()) if is_history(content := fetched.read_bytes()) else {}
+            return ""
+        return content.decode() if is_history(content := fetched.read_bytes()) else ""
 
     async def _listing(self) -> Catalog:
         listing = json.loads(await self._run("repo-ls", "--recurse", "--output=json"))

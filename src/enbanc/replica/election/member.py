@@ -92,6 +92,7 @@ class Member:
         self._plea = "", 0.0
         """The last advice to the operator, and until when the status shows it."""
         self._losses = Losses(peers.nodes, config.failover_after_s * 2 / 3)
+        self._marks: dict[int, str] = {}
         self._damaged_copies: dict[int, str] = {}
         """The edition of each reprieved database, until its node is heard to be rid of the damage."""
         self._proven = False
@@ -116,6 +117,7 @@ class Member:
             if reading and not (self._disk.surplus or self.has_rival_timeline)
             else EMPTY,
             proven=self._proven,
+            marks=self._marks if self.reign else {},
             leads=term.id if term and self._leads() else "",
             guest=self.guest,
             unchecked=self.unchecked,
@@ -197,11 +199,15 @@ class Member:
 
     @property
     def has_rival_timeline(self) -> bool:
-        """Whether the primary's has the number of another, on which this disk has commits."""
-        term, ours = self.term, self._disk.confirmed.timeline
-        return bool(
-            term and not term.in_recess and term.number == ours and term.id != self._disk.confirmed_in
-        )
+        """Whether this disk has commits on a timeline that old disks have since begun anew."""
+        term, disk, ours = self.term, self._disk, self._disk.confirmed.timeline
+        if not term or term.primary is None or disk.confirmed_in in ("", term.id):
+            return False
+        primary = self._peers.current().get(term.primary)
+        with contextlib.suppress(OSError):
+            if primary and primary.marks and not disk.timelines.history(ours).agrees_with(primary.marks):
+                return True
+        return bool(term.number == ours)
 
     @property
     def needs_proof(self) -> bool:
@@ -331,6 +337,9 @@ class Member:
                     self._disk.flushed = self.reading.flushed
                 if self.reading and self._role() == "standby":
                     self._disk.followed = self.reading.position
+                if self.reading and self.reading.primary:
+                    with contextlib.suppress(OSError):
+                        self._marks = self._disk.timelines.history(self.reading.timeline).marks
                 self._note_confirmed()
                 self._note_damaged_copies()
                 self.bad_editions.update(*(peer.bad_editions for peer in self._peers.current().values()))
@@ -411,9 +420,10 @@ class Member:
             reign = Term(f"{term.id}+{index}", False, index, term.number)
             self._disk.skip_timelines(own, term.number)
             self._torn_to = max(vote.received for n, vote in self._ballots().items() if vote and n in winners)
-            self.may_be_old = bool(self._config.offsite) and election.may_be_old(
-                term, self._ballots(), self.members
-            )
+            if doubted := election.may_be_old(term, self._ballots(), self.members):
+                with contextlib.suppress(OSError):  # The promotion then fails too.
+                    self._disk.mark_next_timeline(own, term.id)
+            self.may_be_old = doubted and bool(self._config.offsite)
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
             await self._etcd.begin(reign, record)

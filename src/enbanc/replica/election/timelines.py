@@ -2,6 +2,9 @@
 
 A recess names the number that its winner will use, and a node votes only once its disk has promised that
 number to that recess alone. Any later electorate includes a disk that remembers the promise.
+
+If most disks are old or lost, a number can be taken twice, and at the same place. So a winner that cannot
+rule that out *marks* its timeline, with a comment that PostgreSQL copies into every later history.
 """
 
 import functools
@@ -16,13 +19,28 @@ from enbanc.replica.election.rules import Promise, Term
 SEGMENT = records.SEGMENT
 _PREFIX = "promised-"
 _FORK = re.compile(r"^(\d+)\t([0-9A-F]+/[0-9A-F]+)", re.MULTILINE)
-_HISTORY = re.compile(rb"(\d+\t[0-9A-F]+/[0-9A-F]+\t[ -~]*\n+)+")
+_HISTORY = re.compile(rb"((\d+\t[0-9A-F]+/[0-9A-F]+\t[ -~]*|# \w+)\n+)+")
+_MARK = re.compile(r"^# (\w+)\n+(\d+)\t", re.MULTILINE)
 
 
 class History(NamedTuple):
     timeline: int
     forks: dict[int, int]
     """Each earlier timeline, and the place at which it was left."""
+    marks: dict[int, str] = {}  # noqa: RUF012
+    """For some of those, the mark of the timeline that followed it."""
+
+    @classmethod
+    def parse(cls, timeline: int, text: str) -> "History":
+        forks = {int(parent): parse_lsn(end) for parent, end in _FORK.findall(text)}
+        return cls(timeline, forks, {int(parent): mark for mark, parent in _MARK.findall(text)})
+
+    def leads_to(self, later: "History") -> bool:
+        forks_agree = later.includes(self.timeline, 0) and self.forks.items() <= later.forks.items()
+        return forks_agree and self.agrees_with(later.marks)
+
+    def agrees_with(self, marks: dict[int, str]) -> bool:
+        return all(self.marks.get(parent) == marks.get(parent) for parent in self.forks)
 
     def file(self, lsn: int) -> str:
         """The name of the file of log with this place. One in which a timeline begins is that timeline's."""
@@ -111,7 +129,7 @@ class Timelines:
         return found
 
     def history(self, timeline: int) -> History:
-        return History(timeline, forks(self._log, timeline))
+        return _read_history(self._log, timeline)
 
     def history_file(self, number: int) -> Path:
         return self._log / f"{number:08X}.history"
@@ -138,11 +156,12 @@ class Timelines:
 
 def forks(log: Path, timeline: int) -> dict[int, int]:
     """Where each earlier timeline in this one's history ends."""
-    return parse_forks((log / f"{timeline:08X}.history").read_text(errors="replace") if timeline > 1 else "")
+    return _read_history(log, timeline).forks
 
 
-def parse_forks(text: str) -> dict[int, int]:
-    return {int(parent): parse_lsn(end) for parent, end in _FORK.findall(text)}
+def _read_history(log: Path, timeline: int) -> History:
+    text = (log / f"{timeline:08X}.history").read_text(errors="replace") if timeline > 1 else ""
+    return History.parse(timeline, text)
 
 
 def is_history(content: bytes) -> bool:

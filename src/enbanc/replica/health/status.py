@@ -42,6 +42,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     position: Position = EMPTY
     proven: bool = False
     """Whether it has caught up with a primary since it started."""
+    marks: dict[int, str] = {}
+    """As primary, those of its history."""
     ticket: str = ""
     """New each time the node starts to wait for a place in etcd."""
     founders: tuple[str, ...] = ()

@@ -23,7 +23,6 @@ from enbanc.replica.election.timelines import (
     History,
     Timelines,
     format_lsn,
-    parse_forks,
     parse_lsn,
     parse_name,
 )
@@ -297,18 +296,23 @@ class Disk:
     async def history_at(self, primary: str, timeline: int) -> History:
         question = f"SELECT pg_read_file('pg_wal/{self.timelines.history_file(timeline).name}')"
         text = await self._postgres("psql", "-XAtw", "-c", question, self.login(primary))
-        return History(timeline, parse_forks(text))
+        return History.parse(timeline, text)
 
     def has_commits_beyond(self, other: History) -> bool:
         """Whether that history lacks log of this database's which a quorum had."""
         if self.confirmed == EMPTY:
             return False
-        with contextlib.suppress(
-            OSError
-        ):  # Disks that never knew a timeline can begin another of its number.
-            if not self.timelines.history(self.confirmed.timeline).forks.items() <= other.forks.items():
+        with contextlib.suppress(OSError):
+            if not self.timelines.history(self.confirmed.timeline).leads_to(other):
                 return True
         return not other.includes(*self.confirmed)
+
+    def mark_next_timeline(self, own: int, mark: str) -> None:
+        file, line = self.timelines.history_file(own), f"# {mark}\n".encode()
+        if not (content := file.read_bytes()).endswith(line):
+            write_private(marked := file.with_name("xlogtemp.marked"), content + line)
+            self.programs.hand_over(marked)
+            marked.replace(file)
 
     def skip_timelines(self, own: int, number: int) -> None:
         """So that a promotion begins timeline `number`."""

@@ -158,6 +158,7 @@ class Keeper:
             return None
         async with asyncio.timeout(_MUTE_S):
             lacks = self._disk.has_commits_beyond(await self._disk.history_at(primary, theirs.timeline))
+        lacks = lacks or self._member.has_rival_timeline
         return "ahead" if lacks or (ours and ours.timeline > theirs.timeline) else "behind"
 
     async def _examine(self, *, to_the_end: bool) -> None:
