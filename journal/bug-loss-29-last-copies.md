@@ -25,4 +25,4 @@ All three tests fail at 988ffa1c.
 **Cost.** A rewrite beside another damaged node waits until the whole archive has been read.
 
 **Limits.** Each takes more bad disks than the store promises to survive. The pulse is about half a second old, or 8 s on a very slow disk. A node learns that a commit was confirmed only after its client may have, so closing that gap takes a second round for each commit.
-A timeline that old disks began at the same place and under the same number is told from the first only during its own reign.
+Forks and reigns proved [too little](bug-loss-55-twin-timelines.md) to tell two timelines apart.

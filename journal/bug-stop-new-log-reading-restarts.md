@@ -13,5 +13,9 @@
 **That failed to end it.** With the tester's workload, at a load of 150, one restart met no conflict, and the next was still catching up after 51 s and 24 conflicts. The change is kept, since it never loses what it has read.
 `pg_walinspect` writes out every byte of such a record as text, and no query can cover less than one record. The likely cause is that this alone outlasts the 500 ms.
 
-**Left open.** The node is out of service until the load eases. No write of enbanc's own is known to cause it. It has no test, since it depends on the machine's speed.
-Pausing replay for that query, or a longer delay, was only considered: a node cannot vote until it has replayed its log, and a pause outlives a check that is killed.
+**Fix.** Until a node's first check has passed, replay waits up to ten minutes for a query. The node cannot vote before that check anyway.
+With three records of 40 MB, a standby was still catching up after 60 s and 68 conflicts. It now took 9 s, in one run each.
+
+**Test.** `test_a_standby_restarts_under_load_after_a_very_large_record`.
+
+**Left.** Replay can still cancel the later checks of a node in service, which then wait until the load eases.
