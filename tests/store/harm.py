@@ -20,19 +20,24 @@ def unrepaired(kind: str, folder: Path) -> Iterator[str]:
             yield server.address()
 
 
+def behind_its_back(path: str | Path, table: str, change: str, *arguments: Value) -> None:
+    """Changes a table of a SQLite store."""
+    with contextlib.closing(sqlite3.connect(path, 30, isolation_level=None)) as file:
+        file.execute("BEGIN IMMEDIATE")
+        triggers = "SELECT name, sql FROM sqlite_master WHERE type = 'trigger' AND tbl_name = ?"
+        found = file.execute(triggers, [table]).fetchall()
+        for name, _ in found:
+            file.execute(f"DROP TRIGGER {name}")
+        assert file.execute(change.replace("$", "?"), arguments).rowcount
+        for _, definition in found:
+            file.execute(definition)
+        file.execute("COMMIT")
+
+
 async def lose(store: Store, address: str, table: str, where: str = "TRUE", *arguments: Value) -> None:
     delete = f"DELETE FROM {table} WHERE {where}"
     if path := sqlite_path(address):
-        with contextlib.closing(sqlite3.connect(path, 30, isolation_level=None)) as file:
-            file.execute("BEGIN IMMEDIATE")
-            triggers = "SELECT name, sql FROM sqlite_master WHERE type = 'trigger' AND tbl_name = ?"
-            found = file.execute(triggers, [table]).fetchall()
-            for name, _ in found:
-                file.execute(f"DROP TRIGGER {name}")
-            assert file.execute(delete.replace("$", "?"), arguments).rowcount
-            for _, definition in found:
-                file.execute(definition)
-            file.execute("COMMIT")
+        behind_its_back(path, table, delete, *arguments)
         return
     if table == "users":
         await store.database.define(["ALTER TABLE keys DROP CONSTRAINT IF EXISTS keys_user_id_fkey"])

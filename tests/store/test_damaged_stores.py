@@ -261,16 +261,25 @@ async def test_writing_off_the_current_roster_seats_no_earlier_one(store: Store,
     assert await store.rosters.current() == ROSTER
 
 
-@pytest.mark.parametrize("address", ["sqlite"], indirect=True)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-38: only its entry is a witness to a row")
-async def test_a_session_that_is_lost_with_its_entry_is_missed(store: Store, address: str) -> None:
-    await store.sessions.cancel(name := (await create(store)).id)
-    for table in "sessions", "inventory":
-        await lose(store, address, table, "id = $1", name)
-    assert await repair.check(address)
+async def test_a_session_that_is_lost_with_its_entry_is_missed(
+    store: Store, address: str, tmp_path: Path
+) -> None:
+    for session in (sessions := [await create(store), await create(store)]):
+        await backups.back_up(address, backup := tmp_path / "backup")  # The second is open in it.
+        assert await accepts(store, append(session, 0, [7, 8], finish_reason="stop"))
+    await lose(store, address, "sessions")
+    await lose(store, address, "inventory", "kind = 'sessions'")
+    assert len(await repair.check(address)) == 2
+    with pytest.raises(Damaged):
+        await backups.back_up(address, partial := tmp_path / "partial")
+    assert (await backups.restore(partial, str(tmp_path / "new.db"), removals=None)).lacking
+    assert len((await repair.merge(address, backup)).missing) == 1
+    assert await tokens(store, sessions[0]) == [7, 8]
+    assert len(await repair.write_off(address)) == 1
+    assert await repair.check(address) == []
+    assert len(await store.database.read("SELECT 1 FROM pages")) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-37: labels and numbers have no checksum")
 async def test_a_bit_that_flips_in_a_label_is_seen(tmp_path: Path) -> None:
     async with await open_store(path := tmp_path / "store.db") as store:
         await store.accounts.add_user("Ann", "firm-00")

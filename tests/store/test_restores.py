@@ -942,7 +942,7 @@ async def test_no_page_of_history_is_wrong_around_deleted_sessions_in_an_early_b
     for session in first, deleted:
         await old.sessions.delete(session)
     await backups.back_up("old.db", Path("backup"))
-    with contextlib.closing(sqlite3.connect("backup")) as backup:
+    with contextlib.closing(sqlite3.connect("backup", factory=Connection)) as backup:
         backup.executescript(
             f"""DROP TABLE seal; PRAGMA user_version = 0; DELETE FROM documents WHERE name = 'backup counts';
                 UPDATE sessions SET number = 1 WHERE id = '{second}';

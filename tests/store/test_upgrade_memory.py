@@ -19,7 +19,6 @@ def peak_megabytes(database: SqliteDatabase) -> float:
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-41: it takes the store's size")
 async def test_upgrading_sqlite_takes_less_memory_than_half_the_store(tmp_path: Path) -> None:
     async with closing(SqliteDatabase(tmp_path / "store.db")) as old:
         await migrate(old, MIGRATIONS[:7])

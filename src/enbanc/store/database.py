@@ -106,6 +106,11 @@ class Database(Reader, Protocol):
     async def close(self) -> None: ...
 
 
+def on_sqlite(sql: str) -> str:
+    """A part of a statement that is only a comment to PostgreSQL."""
+    return f"/*sqlite {sql} sqlite*/"
+
+
 def rechecked(condition: str) -> str:
     """SQL that tests the row itself, and not only its index. Every read or write by key needs it.
 

@@ -29,11 +29,19 @@ class Table(NamedTuple):
     """The columns that an INSERT must name."""
     checked: Sequence[str]
     """Those that have checksums. The database makes these, so they are not among `columns`."""
+    summed: bool
+    """Whether the rest of each row has a checksum too."""
 
     def select(self, names: Iterable[str], alias: str = "") -> str:
-        """SQL for these columns, which raises `Damaged` rather than give a damaged value."""
-        row = alias or self.name
-        return ", ".join(checked(self.name, x, row) if x in self.checked else f"{row}.{x}" for x in names)
+        """SQL for these columns, which raises `Damaged` rather than give a damaged value.
+
+        The key alone is not checked, so that it can name a damaged row.
+        """
+        row, names = alias or self.name, list(names)
+        tested = [x for x in names if x in self.checked] or [x for x in names if x not in self.key][
+            : self.summed
+        ]
+        return ", ".join(checked(self.name, x, row) if x in tested else f"{row}.{x}" for x in names)
 
     def declare(self, names: Iterable[str]) -> str:
         return ", ".join(f"{name} {self.columns[name]}" for name in names)
@@ -69,5 +77,6 @@ def _table(scratch: sqlite3.Connection, name: str) -> Table:
         {column: "{blob}" if kind == "BLOB" else kind for column, kind, _ in columns},
         [column for column, _, place in sorted(columns, key=lambda each: each[2]) if place],
         [column for (column,) in scratch.execute(required, [name])],
-        CHECKED[name] if columns != found else (),
+        CHECKED.get(name, ()) if columns != found else (),
+        summed=columns != found,
     )

@@ -12,14 +12,13 @@ from enbanc.store.backup.reading import ROWS_AT_ONCE, Reading, copied
 from enbanc.store.backup.stamps import OWN, document, minutes_of
 from enbanc.store.database import Batch, Database, Reader, Row, Statement
 from enbanc.store.errors import Damaged
-from enbanc.store.integrity import missed_writes
+from enbanc.store.integrity import missed_writes, orphans
 from enbanc.store.integrity.inventory import lost_entries, unlisting
 from enbanc.store.layout import SESSION_ID, Layout, Table
 from enbanc.store.migrations.inventory import LISTED
 from enbanc.store.tables import chunks
 from enbanc.store.tables.recipes import Recipe
 from enbanc.store.tables.registry import Registry
-from enbanc.store.tables.uptime import Uptime
 
 Progress = Callable[[int], None]
 """Told how many more sessions have been copied."""
@@ -80,7 +79,7 @@ async def copy_all(source: Reader, target: Database, tables: Layout, progress: P
     for table in tables.values():
         if table.name not in (*_OUTSIDE_DIRECTORY, "tombstones"):
             await _copy(reading, target, table, overrule=table.columns)
-    await Uptime(target).advance(await minutes_of(source))
+    await target.write("UPDATE uptime SET minutes = $1", await minutes_of(source))
     if entries := tables.get("inventory"):  # The target lists what it was given, but not what was lost.
         columns = list(entries.columns)
         for some in reading.lost(LISTED.keys() & tables, columns), reading.entries("scopes", columns):
@@ -88,6 +87,9 @@ async def copy_all(source: Reader, target: Database, tables: Layout, progress: P
                 await _write(target, entries, columns, rows, ())
         await _copy_texts_of_lost_sessions(reading, target)
         await _repeat_missed_writes(reading, target)
+        with contextlib.suppress(Damaged):
+            if any([found async for found in orphans.losses(source)]):
+                reading.damaged.add("sessions")
     return reading.damaged
 
 

@@ -12,7 +12,7 @@ import msgspec
 from enbanc.store.checksums import checked
 from enbanc.store.database import Reader, Row, same
 from enbanc.store.errors import Damaged
-from enbanc.store.tables.uptime import MINUTES
+from enbanc.store.tables.uptime import MINUTES, NEWEST_MINUTE
 
 CLOSED = "closed"
 """The document that says why a database must not be served. Stored files hold these very words."""
@@ -161,7 +161,10 @@ async def stamp_of(database: Reader) -> Stamp:
 
 
 async def minutes_of(database: Reader) -> int:
-    [(minutes,)] = await first_readable(database, MINUTES, "SELECT coalesce(max(minute), 0) FROM sessions")
+    """At any schema version."""
+    is_summed = "uptime.row_checksum" in await column_names(database)
+    sql = MINUTES if is_summed else f"SELECT coalesce((SELECT minutes FROM uptime), ({NEWEST_MINUTE}))"
+    [(minutes,)] = await first_readable(database, sql, NEWEST_MINUTE)
     return int(minutes)
 
 

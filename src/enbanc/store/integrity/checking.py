@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Sequence
 from enbanc.store.backup.stamps import DAMAGE
 from enbanc.store.database import Batch, Database, Reader, Row, Value
 from enbanc.store.errors import Damaged
-from enbanc.store.integrity import catalogue, lost_chunks, lost_scopes, missed_writes, values
+from enbanc.store.integrity import catalogue, lost_chunks, lost_scopes, missed_writes, orphans, values
 from enbanc.store.integrity.inventory import Loss, absent, lost_entries, ranges, same
 from enbanc.store.migrations.inventory import LISTED
 from enbanc.store.tables.registry import Registry
@@ -80,6 +80,7 @@ _CHECKS = (
     lost_chunks.losses,
     _unlisted_rows,
     values.unreadable,
+    orphans.losses,
 )
 
 

@@ -19,6 +19,7 @@ _Key = TypeVar("_Key")
 _Found = TypeVar("_Found")
 _NOUNS = {
     "sessions": "session",
+    "orphans": "the session, with its id, that had the number",
     "pages": "part of the text of session",
     "live": "the newest tokens of session",
     "search_words": "the search entry of session",

@@ -23,6 +23,7 @@ from enbanc.store.integrity import (
     lost_chunks,
     lost_scopes,
     missed_writes,
+    orphans,
     values,
 )
 from enbanc.store.integrity.inventory import Loss, absent, same, unlisting
@@ -141,6 +142,7 @@ async def merge_from(database: Database, copy: Reader | None, left: Sequence[Los
             "search_blocks",
             "session_scopes",
             "scopes",
+            orphans.KIND,
             "database",
         ]
         for loss in sorted(fresh, key=lambda each: order.index(each.kind)):
@@ -169,6 +171,8 @@ async def write_off(address: str | Path) -> list[Loss]:
                 await _reopen(database, name, 0, None, b"", 0.0)
             elif kind in ("sessions", "pages", "chunks"):
                 await Sessions(database).delete(name)
+            elif kind == orphans.KIND:
+                await orphans.give_up(database, int(name))
             elif kind == "scopes":
                 await lost_scopes.give_up(database, name)
             elif kind in LISTED:
@@ -184,7 +188,8 @@ async def owners(address: str | Path, losses: Iterable[Loss]) -> dict[Loss, str]
 
 
 def tables_of(losses: Iterable[Loss]) -> set[str]:
-    kinds = {loss.kind for loss in losses}.difference(missed_writes.KINDS, ["erasure"])
+    kinds = {"inventory" if loss.kind == orphans.KIND else loss.kind for loss in losses}
+    kinds -= {*missed_writes.KINDS, "erasure"}
     return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
 
 
@@ -217,6 +222,8 @@ async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
         await lost_scopes.refer_again(database, name)
     elif kind == "scopes" and copy is not None:
         await lost_scopes.restore(database, copy, name)
+    elif kind == orphans.KIND and copy is not None:
+        await orphans.list_again(database, copy, int(name))
     elif kind == "search_words":
         sql = """INSERT INTO search_words (session, user_id) SELECT number, user_id FROM sessions
                  WHERE id = $1 ON CONFLICT DO NOTHING"""

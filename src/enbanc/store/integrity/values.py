@@ -1,16 +1,15 @@
 """Rows with a value that differs from its checksum, or cannot be read at all.
 
-Such a row counts as lost. A session's is mended in place, and any other is removed and then put back.
+Such a row counts as lost. A session's or a user's is mended in place. Any other is removed, and put back.
 """
 
 from collections.abc import AsyncIterator
-from itertools import dropwhile
 from typing import NamedTuple
 
-from enbanc.store.checksums import CHECKED, unsound
+from enbanc.store.checksums import CHECKED, flawed, stray, summed_anew, unsound
 from enbanc.store.database import Batch, Database, Reader, Statement, rechecked
 from enbanc.store.errors import Damaged
-from enbanc.store.integrity.inventory import Loss, apart, ranges, same
+from enbanc.store.integrity.inventory import Loss, apart, of_kind, ranges, same
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.inventory import LISTED, Listing
@@ -29,22 +28,26 @@ class _Long(NamedTuple):
 _OF_SESSION = "session = (SELECT number FROM sessions WHERE id = ?)"
 _OF_SCOPE = "user_id = substr(?, 1, {position}(?, ' ') - 1) AND scope = substr(?, {position}(?, ' ') + 1)"
 _OF_ENTRY = "kind = substr(?, 1, {position}(?, ' ') - 1) AND id = substr(?, {position}(?, ' ') + 1)"
+_DOUBTED = f"content IS NOT NULL OR kind IN {tuple(LISTED)} AND {flawed('inventory')}"
 _LONG = {
     "pages": _Long("sessions", "id", "id", _OF_SESSION),
     "search_words": _Long("sessions", "id", "id", _OF_SESSION),
     "search_blocks": _Long("users", "id", "id", "user_id = ?"),
     "scopes": _Long("scopes", "user_id", "user_id || ' ' || scope", _OF_SCOPE),
-    "inventory": _Long(
-        "inventory", "id", "CASE WHEN content IS NOT NULL THEN kind || ' ' || id END", _OF_ENTRY
-    ),
+    "inventory": _Long("inventory", "id", f"CASE WHEN {_DOUBTED} THEN kind || ' ' || id END", _OF_ENTRY),
     **{
         table: _Long(table, key, key, f"{key} = ?")
         for table, (key, _, _) in (LISTED | {"live": Listing("id")}).items()
         if table in CHECKED
     },
+    **{
+        table: _Long(table, key, f"CASE WHEN {flawed(table)} THEN {key} END", f"{key} = ?")
+        for table, (key, _, _) in LISTED.items()
+        if table not in CHECKED
+    },
 }
 """By the table that holds the values."""
-_NEED_NO_COPY = "search_words", "inventory", "documents", "usage_totals"
+_NEED_NO_COPY = "search_words", "inventory", "documents", "usage_totals", "tombstones", "choice_versions"
 _AT_ONCE = 200
 """Values can be large, and a statement must be short."""
 
@@ -65,20 +68,19 @@ async def clear(database: Database, copy: Reader | None, loss: Loss, *, give_up:
     if kind not in _LONG or not await _failing(database, kind, [name]):
         return
     rows = f"FROM {kind} WHERE {rechecked(_LONG[kind].rows.replace('?', '$1'))}"
+    if await database.write(f"DELETE {rows} AND {stray(kind)} RETURNING 1", name):
+        return
     statements = [Statement(f"DELETE {rows}", (name,))]
-    if kind == "sessions":  # On SQLite the columns after the request share its last page.
-        table = layout(MIGRATIONS)[kind]
-        columns = list(dropwhile(lambda column: column != "request", table.columns))
-        sound = f"SELECT {table.select(columns)} FROM sessions WHERE {same('id', '$1')}"
-        changes = ", ".join(f"{column} = ${place}" for place, column in enumerate(columns, 2))
-        statements = [
-            Statement(f"UPDATE sessions SET {changes} WHERE {same('id', '$1')}", (name, *row))
-            for row in (await copy.read(sound, name) if copy else ())
-        ]
+    if kind in ("sessions", "users"):  # Other rows depend on these.
+        statements = await _mending(database, copy, kind, name)
     elif kind == "pages":
-        sound_pages = await copy.read(f"SELECT stop {rows} AND NOT {unsound(kind)}", name) if copy else ()
-        stops = {stop for (stop,) in sound_pages}.intersection(await _failing_pages(database, name))
-        statements = [Statement(f"DELETE {rows} AND stop = $2", (name, stop)) for stop in stops]
+        spans = await copy.read(f"SELECT start, stop {rows} AND NOT {unsound(kind)}", name) if copy else ()
+        replaced = f"""DELETE {rows} AND stop = $2 AND EXISTS (SELECT 1 FROM {{batch}}
+                       WHERE batch.stop = $2 OR batch.start = pages.start AND {flawed(kind)})"""
+        statements = [
+            Statement(replaced, (name, stop), Batch("start INTEGER, stop INTEGER", spans))
+            for stop in await _failing_pages(database, name)
+        ]
     elif kind == "search_blocks":
         anew = "UPDATE search_words SET words = NULL, block = -1 WHERE user_id = $1"
         statements.append(Statement(anew, (name,)))
@@ -87,6 +89,26 @@ async def clear(database: Database, copy: Reader | None, loss: Loss, *, give_up:
         if kind == "scopes" or not in_copy:  # `lost_scopes` replaces a scope if the copy's is the latest.
             return
     await database.transact(*statements, lock=kind)
+
+
+async def _mending(database: Reader, copy: Reader | None, kind: str, name: str) -> list[Statement]:
+    """The row's entry gives the columns that it repeats, and the copy the rest."""
+    tables, kept = layout(MIGRATIONS), ["id", *LISTED[kind].kept]
+    entry = f"SELECT {tables['inventory'].select(kept, 'i')} FROM inventory AS i WHERE"
+    by_number = f"""{of_kind(kind)}
+                    AND (i.user_id, i.number) = (SELECT user_id, number FROM sessions WHERE id = $1)"""
+    rows = await database.read(f"{entry} {same('i.id', '$1')} AND i.kind = '{kind}'", name)
+    rows = rows or await database.read(f"{entry} {by_number}", name)  # The id itself may have changed.
+    if (copied := [x for x in tables[kind].columns if x not in kept]) and rows:
+        sql = f"SELECT {tables[kind].select(copied)} FROM {kind} WHERE {same('id', '$1')}"
+        rows = [(*rows[0], *rest) for rest in (await copy.read(sql, rows[0][0]) if copy else ())]
+    if not rows:
+        return []
+    changes = ", ".join(f"{column} = ${place}" for place, column in enumerate([*kept, *copied], 2))
+    return [
+        Statement(f"UPDATE {kind} SET {changes} WHERE {same('id', '$1')}", (name, *rows[0])),
+        Statement(f"UPDATE {kind} SET id = id {summed_anew(kind)} WHERE {same('id', '$1')}", rows[0][:1]),
+    ]
 
 
 async def _failing(database: Reader, kind: str, names: list[str]) -> list[str]:

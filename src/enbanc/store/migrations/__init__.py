@@ -20,6 +20,7 @@ from enbanc.store.migrations import (
     prefix_cache,
     queue,
     restoring,
+    row_checksums,
     scopes,
     search,
     sign_in,
@@ -58,6 +59,7 @@ MIGRATIONS: Sequence[Migration] = (
         *restoring.STEPS,
         *batch_attempts.STEPS,
         *live_firm.STEPS,
+        *row_checksums.STEPS,
     ),
     # The next one goes above this line.
 )

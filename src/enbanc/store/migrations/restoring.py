@@ -4,7 +4,6 @@ A scope's entry gets the digest of its choices. Its revision alone cannot show t
 since a conversion or a restore gives the same revision to other choices.
 """
 
-from enbanc.store.checksums import unsound
 from enbanc.store.database import Migration, Trigger
 
 _NOTE = """INSERT INTO inventory (kind, id, number, count, choices_sum)
@@ -17,7 +16,7 @@ _BODY = f"{_NOTE} WHERE TRUE {_IF_LISTED};"
 
 STEPS: Migration = (
     "ALTER TABLE inventory ADD COLUMN choices_sum {blob}",
-    f"{_NOTE} FROM scopes AS NEW WHERE NOT {unsound('scopes', alias='NEW')} {_IF_LISTED}",
+    f"{_NOTE} FROM scopes AS NEW WHERE NEW.checksum = {{checksum}}(NEW.choices) {_IF_LISTED}",
     Trigger("digest_scopes", "INSERT ON scopes", "TRUE", _BODY),
     Trigger("redigest_scopes", "UPDATE OF choices ON scopes", "TRUE", _BODY),
     # A restore has opened it again, though it had completed. Its started lines must finish.

@@ -85,7 +85,7 @@ STEPS: Migration = (
                  {_NEW_PAGE} WHERE NEW.count > NEW.sealed AND NOT {unsound("live", alias="OLD")};
                  UPDATE sessions SET owner = NULL, epoch = NEW.epoch, count = NEW.count,
                      dropped = NEW.dropped, finish_reason = NEW.finish_reason, failure = NEW.failure
-                 WHERE number = NEW.number AND number + 0 = NEW.number;
+                 WHERE number = NEW.number AND number + 0 = NEW.number AND id || '' = NEW.id;
                  DELETE FROM live WHERE {_THIS};""",
     ),
 )

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import os
 import re
 import socket
 import sys
@@ -71,7 +72,7 @@ class SqliteDatabase:
         self._readers = [_Child(path, "read") for _ in range(_READERS)]
 
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
-        request: list[executor.Statement] = []
+        request = [executor.LARGE]
         for each in statements:
             if isinstance(each, Statement):
                 request += _statements(each.sql, each.arguments, each.batch)
@@ -89,10 +90,12 @@ class SqliteDatabase:
             await self.define([f"REINDEX {table}"], patience_s=_WHOLE_FILE_S)
 
     async def is_malformed(self) -> bool:
-        """Reads every page, in a process of its own, so that no other read waits."""
+        """Reads every page and holds each index against its table, in a process of its own."""
         child = _Child(self._path, "read")
         try:
-            return _last(await child.ask([("PRAGMA quick_check(1)", (), False)], _WHOLE_FILE_S)) != [("ok",)]
+            return _last(await child.ask([("PRAGMA integrity_check(1)", (), False)], _WHOLE_FILE_S)) != [
+                ("ok",)
+            ]
         finally:
             await child.close()
 
@@ -225,7 +228,11 @@ class _Child(asyncio.Protocol):
         try:
             with theirs:
                 self._process = await asyncio.create_subprocess_exec(
-                    *command, stdin=theirs.fileno(), stdout=theirs.fileno(), start_new_session=True
+                    *command,
+                    stdin=theirs.fileno(),
+                    stdout=theirs.fileno(),
+                    start_new_session=True,
+                    env=os.environ | {"SQLITE_TMPDIR": str(self._path.parent)},
                 )
         except OSError as error:
             ours.close()
@@ -268,6 +275,7 @@ def _statements(sql: str, arguments: Sequence[Value], batch: Batch | None) -> li
 
 @functools.lru_cache(256)
 def _translate(sql: str, batch: str = "") -> str:
+    sql = sql.replace("/*sqlite", "").replace("sqlite*/", "")
     # Python would refuse to pass a function a damaged text that is no longer UTF-8.
     sql = re.sub(r"(?<=\{checksum\}\()([\w.]+)", r"CAST(\1 AS BLOB)", sql)
     return sql.format(batch=batch, **_DIALECT).replace("$", "?")

@@ -34,6 +34,8 @@ GUARD: Statement = ("", (), False)
 """Undoes its request unless the statement before it returned a row."""
 LATE: Statement = ("SELECT 'late'", (), False)
 """Its request is run even if its node has gone."""
+LARGE: Statement = ("SELECT 'large'", (), False)
+"""Its request may rewrite whole tables, so the pages that could undo it are kept on disk."""
 
 _COUNTS = 1 << 30
 """The count of commits wraps here, below the constant that earlier releases wrote in its place."""
@@ -74,6 +76,7 @@ class Connection(sqlite3.Connection):
 
         self.create_function("damaged", 1, damaged)
         self.create_function("checksum_of", 1, _checksum, deterministic=True)
+        self.create_function("sum_of", -1, lambda *row: zlib.crc32(b"%a" % (row,)), deterministic=True)
         self.create_function("sha256", 1, lambda value: hashlib.sha256(value).digest(), deterministic=True)
 
 
@@ -150,7 +153,10 @@ class Executor:
 
     def _commit(self, requests: Sequence[Sequence[Statement]], abandoned: Callable[[], bool]) -> list[Reply]:
         with self._turn():
+            is_large = any(LARGE in each[:1] for each in requests)
             try:
+                if is_large:
+                    self._connection.execute("PRAGMA temp_store = FILE")
                 self._connection.execute("BEGIN IMMEDIATE")
                 changes = self._connection.total_changes
                 gone = abandoned()  # Its node may have said that it failed, and can no longer undo it.
@@ -161,6 +167,8 @@ class Executor:
                     self._witness(count)
             finally:
                 self._connection.rollback()
+                if is_large:
+                    self._connection.execute("PRAGMA temp_store = MEMORY")
         return replies
 
     def close(self) -> None:

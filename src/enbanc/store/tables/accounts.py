@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.people import fold
 from enbanc.store.backup.stamps import CLOSED
+from enbanc.store.checksums import checked
 from enbanc.store.database import Batch, Database, Row, Statement, rechecked
 from enbanc.store.errors import KeyRevoked, LastAdminKey, LoginSpent, TooManyKeys, UserRevoked
 from enbanc.store.integrity.inventory import (
@@ -40,7 +41,8 @@ _SHUT_OUT = "shut out/"
 _LOCK = "keys"
 """Held to make or revoke a key. So a revocation either stops the key that is being made, or sees it."""
 _VALID = "revoked_at IS NULL AND (expires_at IS NULL OR expires_at > $1)"
-_USER = "users.id AS holder, name, firm, admin, email, issuer"
+_TRAITS = "name, firm, admin, email, issuer"
+_USER, _KEY = f"{checked('users', 'id')} AS holder, {_TRAITS}", f"{checked('keys', 'id')} AS id"
 _KEYS = f"keys JOIN users ON {same('users.id', 'keys.user_id')}"
 _NOT_BEING_FILLED = f"(SELECT 'database a restore has not finished' FROM documents WHERE name = '{CLOSED}')"
 """A gateway may have opened the store while it was empty. Revocations are restored last."""
@@ -129,7 +131,7 @@ class Accounts:
         rows = await self._database.write(
             f"""INSERT INTO users (id, name, firm, admin, email, issuer) VALUES ($1, $2, $3, FALSE, $4, $5)
                 ON CONFLICT (id) DO UPDATE SET name = $2, firm = $3, email = $4
-                WHERE users.id = $1 RETURNING {_USER}""",
+                WHERE users.id = $1 RETURNING id, {_TRAITS}""",
             *(user_id, name, firm, email, issuer),
         )
         if not rows:
@@ -239,7 +241,7 @@ class Accounts:
         asked, valid = "IN (SELECT id FROM {batch})", f"{same('id', 'batch.id')} AND {_VALID}"
         rows = await read_whole(
             self._database,
-            f"""SELECT keys.id, {_USER}, EXISTS ({_RULES.format(f"= '{_USER_RULE}' || users.id")})
+            f"""SELECT {_KEY}, {_USER}, EXISTS ({_RULES.format(f"= '{_USER_RULE}' || users.id")})
                 FROM {_KEYS} WHERE keys.id {asked} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}
                 UNION ALL SELECT '', '', '', ruled, FALSE, '', NULL, TRUE FROM ({_FIRM_RULES}) AS firms""",
             [
@@ -315,7 +317,7 @@ class Accounts:
         held = f"(SELECT 1 FROM users WHERE {same('users.id', 'i.user_id')} LIMIT 1) IS NOT NULL"
         rows = await read_whole(
             self._database,
-            f"""SELECT keys.id, created_at, revoked_at, origin, label, expires_at,
+            f"""SELECT {_KEY}, created_at, revoked_at, origin, label, expires_at,
                        {_USER} FROM {_KEYS} WHERE {hers}""",
             [lost("users", she), unseen("keys", f"{hers} AND {held}")],
             *([user] if user else []),

@@ -17,8 +17,9 @@ StopReason = Literal["cancelled", "expired", "file_deleted", "key_revoked"]
 MOST_OPEN = 100
 """Of one user's batches."""
 _RESULTS_AT_ONCE = 256
-_COLUMNS = f"""id, user_id, created_at, minute, beats, stop_reason, stopped_at, finish_reason,
-               {checked("batches", "content")}, progress, had_completed"""
+_HEAD = "id, user_id, created_at, minute, beats, stop_reason, stopped_at, finish_reason"
+_ORDER = checked("batches", "content")
+_COLUMNS = f"{_HEAD}, {_ORDER}, progress, had_completed"
 _RESULT = checked("batch_results", "content")
 _OPEN = f"{same('id', '$1')} AND finish_reason IS NULL"
 _ERASE_IF_DELETED = f"""INSERT INTO erasures SELECT id, 0 FROM tombstones WHERE {same("id", "$1")}
@@ -189,9 +190,10 @@ class Batches:
 
     async def beat(self, batch: str, beats: int, progress: BatchProgress | None = None) -> BatchRecord | None:
         """Takes or keeps a batch. None if it has ended, or another gateway has beaten since."""
-        rows = await self._database.write(
-            f"""UPDATE batches SET beats = beats + 1, progress = coalesce($3, progress)
-                WHERE {_OPEN} AND beats = $2 RETURNING {_COLUMNS}""",
+        rows = await self._database.write(  # RETURNING would check the row before its checksum is made.
+            f"""UPDATE batches SET progress = coalesce($3, progress),
+                                   beats = CASE WHEN {_ORDER} IS NOT NULL THEN beats + 1 END
+                WHERE {_OPEN} AND beats = $2 RETURNING {_HEAD}, content, progress, had_completed""",
             *(batch, beats, _encode(progress) if progress else None),
         )
         return next(map(_batch, rows), None)

@@ -6,6 +6,7 @@ A file's tombstone lists it in the table `erasures`, where it stays until nothin
 import contextlib
 
 from enbanc.domain.session import HOLDER
+from enbanc.store.checksums import flawed
 from enbanc.store.database import Batch, Database, Statement, rechecked, same
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import unlisting
@@ -18,8 +19,8 @@ from enbanc.store.tables.uptime import MINUTES
 _PIECES_AT_ONCE = 128
 _SESSIONS_AT_ONCE = 32
 _NAMED = rechecked("id IN (SELECT id FROM {batch})")
-_UNUSED = """NOT EXISTS (SELECT 1 FROM batches WHERE finish_reason IS NULL
-                         AND 'file-' || substr(batches.id, 7, 20) = files.id)"""
+_UNUSED = f"""NOT EXISTS (SELECT 1 FROM batches WHERE finish_reason IS NULL
+                         AND 'file-' || substr(batches.id, 7, 20) = files.id) AND NOT {flawed("files")}"""
 
 
 class Erasures:

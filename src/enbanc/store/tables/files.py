@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from enbanc.store.checksums import checked
+from enbanc.store.checksums import checked, unsound
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, same
 from enbanc.store.integrity.inventory import Loss, lost_row, read_whole, unseen
 from enbanc.store.tables import batch_ids
@@ -24,7 +24,7 @@ _READ = f"""id, user_id, created_at, purpose,
     THEN {checked("files", "content")} END"""
 """A row that has a tombstone is one that its deletion missed. It reads as damaged."""
 _NOT_DELETED = "NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1)"
-_PIECE = "line, CASE WHEN checksum = {checksum}(content) THEN content END"
+_PIECE = f"line, CASE WHEN NOT {unsound('file_pieces')} THEN content END"
 
 
 class FileRecord(msgspec.Struct, frozen=True):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from enbanc.domain.request import RequestError
 from enbanc.domain.spelling import label_key
 from enbanc.store.backup.stamps import LINEAGE
-from enbanc.store.checksums import checked
+from enbanc.store.checksums import checked, unsound
 from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.errors import Damaged
 
@@ -131,7 +131,7 @@ class Scopes:
         """One moment of them. Raises `Damaged` if a row is missing or old."""
         all_names = f"(SELECT sum(s.names) FROM {_JOINED} WHERE batch.detected)"
         rows = await self._database.read(
-            f"""SELECT 0, batch.id, CASE WHEN s.checksum = {{checksum}}(s.choices) THEN s.revision END,
+            f"""SELECT 0, batch.id, CASE WHEN NOT {unsound("scopes", alias="s")} THEN s.revision END,
                        s.names, {_WITNESSED}, '', '',
                        CASE WHEN sum(length(s.choices)) OVER () <= {_MOST_BYTES} THEN s.choices END
                 FROM {_JOINED}
@@ -212,7 +212,8 @@ def _changing(user: str, scope: str, change: Change) -> list[Statement]:
     own = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
     if change.choices is not None:
         save = f"UPDATE scopes SET revision = {_COUNT} + 1, choices = $3 WHERE {own}"
-        count = f"""INSERT INTO choice_versions VALUES ($1, {_COUNT}) ON CONFLICT (user_id)
+        count = f"""INSERT INTO choice_versions (user_id, version) VALUES ($1, {_COUNT})
+                    ON CONFLICT (user_id)
                     DO UPDATE SET version = excluded.version WHERE choice_versions.user_id = $1"""
         content = msgspec.msgpack.encode(change.choices)
         statements += [Statement(save, (user, scope, content)), Statement(count, (user,))]

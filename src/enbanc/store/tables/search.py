@@ -12,7 +12,7 @@ import zlib
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from enbanc.store.checksums import unsound
+from enbanc.store.checksums import checked, unsound
 from enbanc.store.database import Batch, Database, Row, Value, rechecked
 from enbanc.store.integrity.inventory import lost_row, of_kind, read_whole, same, unseen
 from enbanc.store.tables import chunks
@@ -78,8 +78,8 @@ class Scan:
             self._database,
             f"""SELECT session AS number,
                 CASE WHEN words IS NULL OR {_holds(len(self._words))} OR {unsound("search_words")} THEN (
-                    SELECT CASE WHEN matter = coalesce($3, matter) AND NOT {is_prefill("id")}
-                                THEN id ELSE '' END
+                    SELECT CASE WHEN {checked("sessions", "matter")} = coalesce($3, matter)
+                                AND NOT {is_prefill("id")} THEN id ELSE '' END
                     FROM sessions WHERE {same("number", "session")} AND user_id = $1) ELSE '' END AS id
                 FROM search_words
                 WHERE {rechecked("user_id = $1 AND session < $2")} AND block NOT IN {_RULED_OUT}
@@ -96,7 +96,7 @@ class Scan:
     async def _read_filters(self, after: int) -> None:
         rows = await self._database.read(
             f"""SELECT block, bits FROM search_blocks
-                WHERE user_id = $1 AND block > $2 AND checksum = {{checksum}}(bits)
+                WHERE user_id = $1 AND block > $2 AND NOT {unsound("search_blocks")}
                 ORDER BY block LIMIT {_FILTERS_AT_ONCE}""",
             *(self._user, after),
         )

@@ -13,7 +13,7 @@ import msgspec
 
 from enbanc.domain.session import HOLDER, PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
 from enbanc.domain.settings import Settings
-from enbanc.store.checksums import checked
+from enbanc.store.checksums import checked, flawed, unsound
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import Damaged, KeyRevoked, NoSuchSession, RosterRetired, StoreError
 from enbanc.store.integrity.inventory import Loss, in_batch, lost, lost_row, read_whole, require, same, unseen
@@ -26,15 +26,16 @@ from enbanc.store.tables.rosters import CURRENT
 from enbanc.store.tables.timings import Preparation
 from enbanc.store.tables.uptime import MINUTES
 
-_COLUMNS = f"""CASE WHEN s.checksum = {{checksum}}(s.request)
+_COLUMNS = f"""CASE WHEN NOT {unsound("sessions", alias="s")}
                    AND (SELECT 1 FROM tombstones AS t WHERE {same("t.id", "s.id")} LIMIT 1) IS NULL
                    THEN s.request ELSE {{no_bytes}} END,
               s.id, s.created_at, coalesce(live.count, s.count), coalesce(live.dropped, s.dropped),
               live.owner, coalesce(live.epoch, s.epoch), s.finish_reason, s.failure, s.cached,
-              s.packs, s.number, live.id AS live_id"""
+              s.packs, s.number, {checked("live", "id")} AS live_id"""
 """A row that has a tombstone is one that its deletion missed. It reads as damaged."""
 _SESSIONS = f"sessions AS s LEFT JOIN live ON {same('live.id', 's.id')}"
 _CHOSEN = f"""{{batch}} CROSS JOIN {_SESSIONS} WHERE s.id {{is_batch_id}} AND s.id || '' = batch.id"""
+_EXPIRED = f"minute + 0 < $1 AND finish_reason IS NOT NULL AND NOT {flawed('sessions')}"
 _NONE_LOST = [in_batch(lost_row("sessions", "batch.id"))]
 _WITH_OUTPUT = f"""
     SELECT coalesce(live.sealed, s.count), coalesce(live.count, s.count),
@@ -279,7 +280,8 @@ class Sessions:
         """The last 10,000 labels that a user has used, the latest first."""
         rows = await read_whole(
             self._database,
-            f"SELECT id, matter, number FROM sessions WHERE {same('user_id', '$1')}",
+            f"""SELECT id, {checked("sessions", "matter")} AS matter, number
+                FROM sessions WHERE {same("user_id", "$1")}""",
             [unseen("sessions", same("i.user_id", "$1"))],
             user,
             order="2 DESC",
@@ -319,7 +321,7 @@ class Sessions:
     async def delete_older(self, minute: int, *, limit: int = 200) -> int:
         """Erases up to `limit` ended sessions that began before this minute of uptime, and says how many."""
         return await self._erase(
-            "minute < $1 AND minute + 0 < $1 AND finish_reason IS NOT NULL ORDER BY minute LIMIT $2",
+            f"minute < $1 AND {_EXPIRED} ORDER BY minute LIMIT $2",
             *(minute, limit),
             expired=True,
         )
@@ -327,7 +329,7 @@ class Sessions:
     async def delete_prefills_older(self, minute: int, *, limit: int = 200) -> int:
         """`delete_older` for prefills, and for the holders of only their names."""
         brief = f"{is_prefill('id')} AND ({_has_text('id')} OR id LIKE '%{_NAMES_ONLY}')"
-        where = f"{brief} AND minute + 0 < $1 AND finish_reason IS NOT NULL LIMIT $2"
+        where = f"{brief} AND {_EXPIRED} LIMIT $2"
         return await self._erase(where, minute, limit, expired=True)
 
     async def delete_prefills(self, user: str) -> None:
@@ -370,7 +372,7 @@ class Sessions:
         return erased
 
     async def deleted_at(self, session: str) -> float | None:
-        sql = f"SELECT deleted_at FROM tombstones WHERE {same('id', '$1')}"
+        sql = f"SELECT {checked('tombstones', 'deleted_at')} FROM tombstones WHERE {same('id', '$1')}"
         rows = await read_whole(self._database, sql, [lost_row("tombstones")], session)
         return rows[0][0] if rows else None
 
