@@ -42,13 +42,23 @@ class Erasures:
     async def erase_due(self) -> None:
         """The files that have expired, and those whose upload or erasure was left unfinished."""
         rows = await self._database.read(
-            f"""SELECT id FROM erasures WHERE due <= ({MINUTES})
+            f"""SELECT id, FALSE FROM erasures WHERE due <= ({MINUTES})
                 AND NOT EXISTS (SELECT 1 FROM files WHERE files.id = erasures.id)
-                UNION SELECT id FROM files WHERE due <= ({MINUTES}) AND {_UNUSED}"""
+                UNION SELECT id, TRUE FROM files WHERE due <= ({MINUTES}) AND {_UNUSED}"""
         )
-        for (file,) in rows:
+        for file, has_expired in rows:
             with contextlib.suppress(Damaged):  # It waits for its repair.
-                await self.erase(file)
+                if has_expired and (source := batch_ids.source_of(file)):
+                    await self._expire_results(*source)
+                else:
+                    await self.erase(file)
+
+    async def _expire_results(self, batch: str, failed: bool) -> None:
+        """Its sessions stay in her history, and with them their matters' Hides."""
+        await self._remove("files", [batch_ids.result_file(batch, failed=failed)])
+        async for results in self._batches.results(batch):
+            own = [batch_ids.result(batch, x.place) for x in results if bool(x.failure) == failed]
+            await self._remove("batch_results", own)
 
     async def erase_older(self, minute: int) -> int:
         """For retention: erases one file, or else ended batches that have none. Says how many."""
@@ -62,6 +72,8 @@ class Erasures:
                 (SELECT 1 FROM files WHERE id IN ({stem} || '-output', {stem} || '-errors')) LIMIT 100""",
             minute,
         )
+        for (batch,) in rows:  # An expiry may have been interrupted.
+            await self.forget_results(batch)
         await self._remove("batches", [batch for (batch,) in rows])
         return len(rows)
 
