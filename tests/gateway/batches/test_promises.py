@@ -10,6 +10,7 @@ import pytest
 
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.batches import run, runner
+from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.reading import retention
 from enbanc.store import Store, Unavailable, open_store
 from enbanc.store.backup import backups
@@ -120,7 +121,8 @@ async def test_files_go_when_they_expire_and_everything_goes_by_retention(desk: 
     store, hour = desk.rig.store, {"anchor": "created_at", "seconds": 3600}
     await desk.upload([line("a", prompt="The heron")], expires_after=hour)
     await store.files.add_pieces("file-" + "0" * 20, [Piece(1, 0, 1, b"a heron whose gateway died")])
-    await desk.run([line("b", prompt="The heron")], output_expires_after=hour)
+    named = await desk.upload([line("heron", prompt="The stork")], expires_after=hour)
+    await desk.ended(await desk.create(named, output_expires_after=hour))
     kept = await desk.run([line("stork", prompt="The stork"), b"stork"], metadata={"bird": "stork"})
     await store.uptime.advance(61)
     await erased(store, "heron")
@@ -322,3 +324,55 @@ async def test_a_lines_answer_that_comes_back_with_its_id_is_masked_as_the_line_
     made = await desk.api.responses.create(model="enbanc", input=asked, background=True)
     session = await desk.rig.store.sessions.get(made.id)
     assert "heron" not in desk.rig.puppet.tokenizer.decode(session.prompt)
+
+
+async def test_a_result_file_that_expires_leaves_its_drafts_and_their_hides(desk: Desk) -> None:
+    asked, store = {"prompt": "The heron", "matter": "Nest"}, desk.rig.store
+    hour = {"anchor": "created_at", "seconds": 3600}
+    batch = await desk.run([line("a", **asked, mask={"hide": ["heron"]}), b"bad"], output_expires_after=hour)
+    [record] = await desk.records(batch.output_file_id)
+    await store.uptime.advance(61)
+    await store.erasures.erase_due()
+    for file in batch.output_file_id, batch.error_file_id:
+        await desk.user.get(f"/v1/files/{file}/content", 404)
+    await desk.user.get(f"/v1/sessions/{record['response']['body']['id']}")
+    assert "heron" not in (await desk.user.call("POST", "/v1/masks", json=asked))["prompt"]
+    assert not await store.database.read("SELECT 1 FROM batch_results")
+    assert not await checking.losses(store.database)
+
+
+async def test_the_search_for_names_in_some_users_lines_holds_up_no_other_user(desk: Desk) -> None:
+    searching = set[str]()
+
+    async def terms(user: str, text: str, *_: object) -> dict[str, str]:
+        if "contract" in text:
+            searching.add(user)
+            await asyncio.Event().wait()
+        return {}
+
+    Detector.terms.side_effect = terms
+    for number in range(8):
+        other = Desk(desk.rig, await desk.rig.client(f"Bob {number}"))
+        await other.submit([line("a", prompt="A contract", mask=True)])
+    await until(lambda: len(searching) == 8)
+    batch = await desk.run([line("a", mask=True), line("b")])
+    assert batch.request_counts.completed == 2
+
+
+async def test_a_cancel_does_not_wait_for_the_search_for_a_lines_names(desk: Desk) -> None:
+    searching = asyncio.Event()
+
+    async def terms(*_: object) -> None:
+        searching.set()
+        await asyncio.Event().wait()
+
+    Detector.terms.side_effect = terms
+    batch = await desk.submit([line("a"), line("contract", mask=True)])
+    await until(searching.is_set)
+    [waiting] = await desk.open_sessions()
+    await desk.api.batches.cancel(batch.id)
+
+    async def is_cancelled() -> bool:
+        return (await desk.rig.store.sessions.get(waiting)).finish_reason == "cancelled"
+
+    await until(is_cancelled)

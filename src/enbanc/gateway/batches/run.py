@@ -10,6 +10,7 @@ import hashlib
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -31,6 +32,7 @@ _REST_S = 0.5
 _LINES_A_WAVE, _BYTES_A_WAVE = 64, 1 << 16
 """Lines that share their reads of the store, and may start in any order."""
 _IDS_AT_ONCE, _CANCELS_AT_ONCE = 256, 32
+_Turn = contextlib.AbstractAsyncContextManager[None]
 
 
 class Turns:
@@ -40,6 +42,8 @@ class Turns:
         self.waves = asyncio.Semaphore(3)
         self.starts = asyncio.Semaphore(8)
         """Fewer than the store has connections for writing, so no other write waits for one."""
+        self.masking = WeakValueDictionary[str, asyncio.Lock]()
+        """By user. Finding names can take minutes, so a line that may be masked holds only this."""
 
 
 class Run:
@@ -86,6 +90,8 @@ class Run:
                     await self._store.batches.stop(batch.id, "expired")
                 elif await self._user() is None and await self._key_has_ended():
                     await self._store.batches.stop(batch.id, "key_revoked")
+            elif batch.cuts_short:  # `_work` may be waiting for a line's names.
+                await self._cancel(name for name, *_ in await self._open_sessions())
             await asyncio.sleep(BEAT_S)
 
     async def _key_has_ended(self) -> bool:
@@ -168,16 +174,22 @@ class Run:
         """Takes one wave of lines. False if there is nothing to do just now."""
         if not (self._ahead or self._wave) or not (self._batch.stop_reason or self._room > 0):
             return False
-        async with self._turns.waves:
-            return await self._take_wave()
-
-    async def _take_wave(self) -> bool:
         stop = self._batch.stop_reason
         if (user := await self._user()) is None and not stop:
             self._refusal = _obstacle(results.stopped("key_revoked"))
             return False
+        always = not stop and user is not None and user.always_masked
         if not self._wave:
-            await self._gather(one_by_one=not stop and user is not None and user.always_masked)
+            async with self._turns.waves:
+                await self._gather(one_by_one=always)
+        if len(self._wave) == 1 and not stop and (always or _may_be_masked(self._wave[0])):
+            async with self._turns.masking.setdefault(self._batch.user, asyncio.Lock()):
+                return await self._take_wave(user, contextlib.nullcontext())
+        async with self._turns.waves:
+            return await self._take_wave(user, self._turns.starts)
+
+    async def _take_wave(self, user: User | None, turn: _Turn) -> bool:
+        stop = self._batch.stop_reason
         places = {line.result.place for line in self._wave}
         async for page in self._store.batches.results(self._batch.id, min(places), max(places)):
             self._learn(result for result in page if result.place in places)
@@ -199,7 +211,7 @@ class Run:
                 line.heed(self._unsaved_hides)
             hiding = [line for line in wave if line.result.failure and line.may_hide and line.content]
             wave = [line for line in wave if line.result.failure and not (line.may_hide and line.content)]
-            wave += await self._start(user, [x for x in fresh if not x.result.failure] + hiding, saved)
+            wave += await self._start(user, [x for x in fresh if not x.result.failure] + hiding, saved, turn)
         await self._add(await self._rendered([line.result for line in wave if line.result.failure]))
         return not self._wave
 
@@ -248,7 +260,7 @@ class Run:
                 saved[line.result.place] = len(its)
         return saved
 
-    async def _start(self, user: User, wave: list[Line], saved: Counter[int]) -> list[Line]:
+    async def _start(self, user: User, wave: list[Line], saved: Counter[int], turn: _Turn) -> list[Line]:
         """Returns the lines that have failed. Those that must be tried again are the next wave."""
         batch, failed = self._batch, []
 
@@ -256,7 +268,7 @@ class Run:
             place = line.result.place
             asker = Asker(user, batch.order.key_id, line=BatchLine(batch.id, line.result, saved[place]))
             try:
-                async with self._turns.starts:
+                async with turn:
                     await line.start(self._gateway, asker, batch)
             except NoSuchSession:
                 if not await self._store.files.is_erased(batch_ids.input_file(batch.id), place):
