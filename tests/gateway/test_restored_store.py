@@ -50,17 +50,33 @@ async def test_nothing_goes_out_on_forgotten_choices_until_she_is_told(
             assert "may be forgotten" in refusal["error"]["message"]
         assert len(await new.store.database.read("SELECT 1 FROM sessions")) == 1
         await ada.create(**ASKED, mask={"hide": ["heron"]})
-        await (await again(bob, new)).call("POST", "/v1/sessions", 201 if removals else 400, json=ASKED)
+        await (await again(bob, new)).call(
+            "POST", "/v1/sessions", 201 if removals == OLD else 400, json=ASKED
+        )
 
 
-@pytest.mark.xfail(strict=True, reason="LEAK-23: with nothing newer than the backup, nothing knows the rule")
-async def test_a_later_masking_rule_holds_after_a_restore_with_no_removals(
-    rig: Rig, tokenizer: Tokenizer
+async def test_she_is_told_though_her_hide_is_later_than_the_record(rig: Rig, tokenizer: Tokenizer) -> None:
+    await backups.back_up(OLD, BACKUP)
+    await backups.back_up(OLD, Path("earlier record"), removals_only=True)
+    await rig.user.create(**ASKED, mask={"hide": ["heron"]})
+    async with restored(tokenizer, "earlier record") as new:
+        await (await again(rig.user, new)).call("POST", "/v1/sessions", 400, json=ASKED)
+
+
+UNKNOWN = pytest.mark.xfail(
+    strict=True, reason="LEAK-23: nothing knows of a rule that is later than the record"
+)
+
+
+@pytest.mark.parametrize("removals", [None, pytest.param("earlier record", marks=UNKNOWN)])
+async def test_a_later_masking_rule_holds_after_a_restore(
+    rig: Rig, tokenizer: Tokenizer, removals: str | None
 ) -> None:
     await backups.back_up(OLD, BACKUP)
+    await backups.back_up(OLD, Path("earlier record"), removals_only=True)
     rule = {"always": True, "user": (await rig.user.get("/v1/me"))["id"]}
     await rig.admin.call("PUT", "/v1/admin/masking", json=rule)
-    async with restored(tokenizer, None) as new:
+    async with restored(tokenizer, removals) as new:
         assert (await new.store.accounts.authenticate((await again(rig.user, new)).key)).always_masked
 
 

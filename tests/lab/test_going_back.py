@@ -2,15 +2,17 @@
 
 import asyncio
 import shutil
+import time
 import tomllib
 from datetime import datetime
 from pathlib import Path
 
 import pytest
 
-from enbanc.client import Client
+from enbanc.client import ApiError, Client
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import plain
+from enbanc.store.tables.forgotten import UNDER_WAY_S
 from tests.lab.test_up import enbanc
 from tests.replica.test_offsite import shipped
 
@@ -53,5 +55,8 @@ def test_a_draft_comes_back_with_its_hide_and_then_the_whole_cluster_does(tmp_pa
         assert "Restored 2 sessions as of" in (elsewhere / "up.log").read_text()
         client = Client(cluster.url, key)
         assert client.get(draft.id) == draft
+        with pytest.raises(ApiError, match="may be forgotten"):  # The archive may lack her last Hide.
+            client.generate("More widgets are", mask=True, **options)
+        time.sleep(UNDER_WAY_S)
         assert "widgets" not in client.generate("More widgets are", mask=True, **options).masking.prompt
     shutil.rmtree(elsewhere)

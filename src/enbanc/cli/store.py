@@ -152,16 +152,22 @@ def restore(
     else:
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo(
-            "The roster, the retention period, the masking rules and the revoked certificates are as they "
+            "The roster, the retention period and the store's list of revoked certificates are as they "
             "were then. Repeat later changes before you give anybody a key."
         )
+        if done.masked_firms:
+            typer.echo(
+                f"Later masking rules are unknown, so all users of {', '.join(done.masked_firms)} are now "
+                "always masked. Repeat those rules, and then lift the others with "
+                "`enbanc users mask --firm F --off`."
+            )
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(
         f"Tell the lawyers: a term that was hidden after {when(done.taken_at)} may be forgotten, "
         "and a matter with no draft left has forgotten all its terms. "
         "Such a term is sent to the firms until it is hidden again. "
-        "Whoever is known to be affected has her next draft refused once, with this news."
+        "Whoever may be affected has her next draft refused once, with this news."
     )
     if done.period_in_doubt:
         typer.echo("The backup and --removals differ in the retention period. The longer was kept: check it.")

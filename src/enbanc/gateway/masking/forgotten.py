@@ -10,6 +10,7 @@ NOTICE = (
     "the store was restored from a backup, and terms that you hid since then may be forgotten. "
     "Nothing was sent to the firms. Check the masking, hide those terms again, and then send this again"
 )
+_NOT_IN_BULK = ", first as a draft of its own: until then, prefills and batches' lines are refused"
 
 
 async def require_told(store: Store, context: Context | None, *, is_seen: bool) -> None:
@@ -17,4 +18,4 @@ async def require_told(store: Store, context: Context | None, *, is_seen: bool) 
     if context is None or not context.read.era or not (is_matter(context.own) or context.sources.sessions):
         return  # It has `mask: false`, the store was never restored, or no earlier Hide could apply.
     if await Forgotten(store.database).is_news_to(context.user, telling=is_seen):
-        raise RequestError(NOTICE, "mask")
+        raise RequestError(NOTICE if is_seen else NOTICE + _NOT_IN_BULK, "mask")

@@ -58,8 +58,8 @@ from enbanc.store.tables.registry import Registry
 from enbanc.store.tables.scopes import Scopes
 
 _TRIES = 3
-_NAMED_SINCE, _COUNTED_SINCE, _COUNTS_RECORDED_SINCE = 6, 7, 8
-"""The versions that gave a store its id, counted users' choices, and put those counts in records."""
+_NAMED_SINCE, _COUNTED_SINCE = 6, 7
+"""The versions that gave a store its id, and counted users' choices."""
 
 
 class Restored(NamedTuple):
@@ -78,6 +78,8 @@ class Restored(NamedTuple):
     """The two states had different retention periods in no known order, and the longer was kept."""
     lacking: list[Loss]
     """What its sources had lost, and it therefore lacks."""
+    masked_firms: list[str]
+    """Those that were given a masking rule, since nothing knew whether they had got one."""
 
 
 class Source(NamedTuple):
@@ -266,16 +268,11 @@ async def restore_from(
         await refer_all_again(target)
         await Scopes(target).erase_orphans()
         await Erasures(target).erase_due()
-        if not (removals or is_latest) or (is_record and later.version < _COUNTS_RECORDED_SINCE):
-            await Forgotten(target).note(await hides.anybody(target))
-        elif is_record:
-            # A matter may have lived on in later drafts, of which a record knows nothing.
-            erased = await hides.by_choices(target, backup.database, tables)
-            await Forgotten(target).note(
-                erased | await hides.by_counts(backup.database, later.database, tables)
-            )
-        elif removals:
+        if knows_all and not later.stamp.closed:  # Only the old store itself has the last Hides.
             await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
+        else:
+            await Forgotten(target).note(await hides.anybody(target))
+        masked_firms = [] if removals or is_latest else await hides.mask_everybody(target)
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )
@@ -303,6 +300,7 @@ async def restore_from(
         ],
         in_doubt,
         lacking,
+        masked_firms,
     )
 
 
