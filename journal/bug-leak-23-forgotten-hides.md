@@ -6,10 +6,12 @@ A model that was testing 0.4.0 found it.
 
 **Cause.** A record may hold no terms, and held nothing that showed whose were lost.
 
-**Fix.** A record holds each user's count of choices. The restore notes who has lost any, or everybody if it cannot tell. Her requests that an earlier Hide could bear on are refused until one that she sees has told her. Prefills and batches' lines do not count as telling her.
+**Fix.** Only the old store itself knows the last Hides. With any other source, an archive's end included, the restore notes everybody. With no later state at all, it also gives every firm a masking rule. Her requests that an earlier Hide could bear on are refused until one that she sees has told her. Prefills and batches' lines do not count as telling her.
 
-**Test.** `test_nothing_goes_out_on_forgotten_choices_until_she_is_told` in tests/gateway/test_restored_store.py.
+**Tests.** The first three in tests/gateway/test_restored_store.py.
 
-**Cost.** Lines of her resumed batches fail if they have a matter and she has not been told.
+**Cost.** Users who lost nothing are refused once too. Lines of her resumed batches fail if they have a matter and she has not been told. The operator must lift the rules that are not wanted.
 
-**Still open.** With `--revive-deleted` nothing knows of later masking rules or revoked certificates. The command now names the rules too, and no key works until the operator has acted. A Hide that is later than the record is unknown too. A program that ignores the 400 and sends again after five seconds gets through.
+**What failed.** The first fix noted only those whose count of choices in the record had grown. That missed a Hide that was later than the record.
+
+**Still open.** A rule that is later than the record, or than an archive's end, is lost, like any revocation of those minutes: no surviving state differs from one without it. Masking everybody there too would change all texts after every restore. A revoked certificate stays refused by each coordinator that kept its identity folder, or was issued a new one, and by no other. That is from reading the code. A program that ignores the 400 and sends again after five seconds gets through.

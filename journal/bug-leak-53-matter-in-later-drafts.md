@@ -6,6 +6,6 @@ A model that was testing the fixes to backups found it.
 
 **Cause.** Only a new choice counted as a sign of loss.
 
-**Fix.** The restore also notes whoever had Hides in a matter that it has erased. A Hide that is later than the record is still unknown: see LEAK-23.
+**Fix.** A restore with a record of removals notes every user: see [LEAK-23](bug-leak-23-forgotten-hides.md).
 
 **Test.** `test_she_is_told_of_a_matter_that_lived_on_only_in_later_drafts` in tests/store/test_later_outcomes.py.

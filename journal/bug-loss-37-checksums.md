@@ -14,6 +14,15 @@ A model that was testing 0.4.0 found it.
 
 **Cost.** The migration rewrites those tables once. A value takes 4 or 32 bytes more, and on SQLite a second update of its row. Other programs can no longer change these values in a SQLite store, since they lack the function. Speed was not measured.
 
-**Still open.** Ids, numbers, labels and indexes have no checksum, so a flipped bit there is unseen on SQLite. That needs checksums of pages, which Python's `sqlite3` cannot add.
+**Ids, numbers and labels.** On SQLite these now share a checksum in each row of 22 tables. A write adds only its own difference to it, so it blesses no damage. Reads of sessions, users, keys and any checked value test it, as do retention, backups and the check, which also holds each index against its table. tests/store/test_flipped_fields.py has a sample. One run changed each such column that had a value. It showed two unchecked reads, and rows that stayed under a changed key, which were then fixed.
+An append takes 47 µs of the writer's time, where it took 24 (one run each, on a busy machine). The migration rewrites those tables once more.
+
+**Still open.**
+
+- PostgreSQL relies on its checksums of pages, which your own server may lack. A generated column would bless the damage at the row's next update. A trigger was not tried.
+- Timings, usage that is not yet summed, and the lists of expiries, undeletions and erasures have no checksum.
+- A row that a read passes over for its changed column, such as a key that now seems expired, shows only in the next check.
+
+**Checksums of SQLite's pages** were tried, with APSW's `cksumvfs`. One bit then takes every row of its page. And after one write by an ordinary SQLite, such as 0.4.0's, the file could no longer be read.
 
 **What failed.** A new column of the inventory was first named `digest`. It captured that name in the proof of an idempotency key, and an existing test caught the second session.

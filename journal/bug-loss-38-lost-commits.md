@@ -12,4 +12,6 @@ A model that was testing 0.4.0 found it.
 
 **Cost.** One more page in each commit. The lock file is not flushed, so after a loss of power it may not know of the last seconds.
 
-**Still open.** The script's `--pages` case, in which two blank pages take a row and its entry.
+**A row with its entry.** Two blank pages can take both. A session also has a search entry and tokens, so the check and every backup look for those that belong to no session, entry or tombstone. A repair takes the session from a copy in which it had ended. `test_a_session_that_is_lost_with_its_entry_is_missed` shows it.
+
+**Still open.** Its id gets 404 until the repair, since nothing that is left has the id. Other rows have no third witness. A second inventory was rejected on paper: a deletion that missed a blank page would leave its witness, and a repair would bring deleted text back. A count of rows would make every write of PostgreSQL wait for one row.

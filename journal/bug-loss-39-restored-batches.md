@@ -11,3 +11,4 @@ A model that was testing 0.4.0 found it.
 **Test.** `test_a_batch_that_had_completed_finishes_its_started_lines` in tests/gateway/test_restored_store.py, and `test_a_restore_keeps_the_undeleted_sessions_of_a_deleted_file` in tests/store/test_later_outcomes.py.
 
 **Limits.** Lines that had not started at the backup fail if their input or key is gone, and the batch reports that reason. A session that 0.4.0 undeleted after retention took it and then its file has no such note, and is still erased.
+A record from 0.4.0 has no batches, so every open batch counts as having completed. Only a cancel then stops its started lines. To assume the opposite would bring this loss back.

@@ -387,6 +387,7 @@ The README's known issues say which are still open.
 - [LOSS-50: the upgrade condemned a sound file that ends in NULs](bug-loss-50-upgrade-condemns-nuls.md)
 - [LOSS-51: a backup that lacked a file passed the listing](bug-loss-51-missing-bundle.md)
 - [LOSS-52: a restore from a node's folder took a bad block for the end](bug-loss-52-bad-block-in-own-log.md)
+- [LOSS-53: an expiring result file erased its drafts and their Hides](bug-loss-53-expiring-results.md)
 - [WRONG-30: `restore --at` named a moment that it had not reached](bug-wrong-30-moment-not-reached.md)
 - [WRONG-31: with a trigger lost, a deleted file could be downloaded](bug-wrong-31-lost-triggers.md)
 - [WRONG-32: a write-off left an empty result file, or a file's text](bug-wrong-32-write-offs.md)
@@ -459,6 +460,7 @@ The README's known issues say which are still open.
 - [LEAK-55: an approved contract was still called unsent, or not withdrawn](bug-leak-55-approval-outlives-form.md)
 - [LEAK-56: Discard silently ended a matter's Hides](bug-leak-56-discard-ends-hides.md)
 - [LEAK-58: after a restore, a batch's masked answer went out unmasked](bug-leak-58-long-batch-ids.md)
+- [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)
 - [STOP-31: a change of members stuck, and could not be called off](bug-stop-31-stuck-change.md)
@@ -498,6 +500,7 @@ The README's known issues say which are still open.
 - [STOP-63: in a rush, sessions under way waited for prompts that a twin had begun](bug-stop-63-take-over-in-a-rush.md)
 - [STOP-65: a spare model that went wrong ended the worker](bug-stop-65-spare-model.md)
 - [STOP-66: bulk work kept a firm's room while a lawyer awaited it](bug-stop-66-bulk-keeps-room.md)
+- [STOP-67: one user's masked batches all but stopped everybody else's](bug-stop-67-masked-batches.md)
 - [STOP-69: sessions that awaited room held the gate's places](bug-stop-69-room-waiters.md)
 - [OTHER-24: the status missed a cut between the standbys](bug-other-24-cut-links.md)
 - [OTHER-25: the recommended versions gave no archive](bug-other-25-versions.md)
@@ -517,5 +520,6 @@ The README's known issues say which are still open.
 - [OTHER-38: `undelete --expired` found nothing after a restore](bug-other-38-expiries-in-records.md)
 - [OTHER-39: a write-off did not say whose draft it deleted](bug-other-39-write-off-names-no-user.md)
 - [OTHER-40: an admin change could land with no line in the log](bug-other-40-unlogged-admin-change.md)
+- [OTHER-41: upgrading SQLite took the store's size in memory](bug-other-41-upgrade-memory.md)
 - [OTHER-42: a probe runs beside a text that exceeds the budget](bug-other-42-probe-beside-a-long-text.md)
 - [OTHER-43: a restore from a partial backup did not say what it lacked](bug-other-43-silent-partial-restore.md)

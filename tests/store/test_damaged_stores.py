@@ -302,3 +302,26 @@ async def test_a_restore_names_what_its_backup_lacks(store: Store, address: str,
     assert tables == {loss.kind for loss in await repair.check(new)}
     assert re.findall("Lost: (.*)", done.stdout) == list(map(str, await repair.check(new)))
     assert done.returncode == 1
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-37: it relies on checksums of pages")
+async def test_a_bit_that_flips_in_a_label_is_seen_on_any_postgres() -> None:
+    with Server() as server:
+        async with await open_store(server.address()) as store:
+            await store.accounts.add_user("Ann", "firm-00")
+        place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.users')").split()[-1]
+        server.crash()
+        file = server.root / "data" / place
+        file.write_bytes(file.read_bytes().replace(b"firm-00", b"firm-01"))
+        server.start()
+        assert await repair.check(server.address())
+
+
+@pytest.mark.parametrize("address", ["sqlite"], indirect=True)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-38: only its entry is a witness to it")
+async def test_a_precedent_that_is_lost_with_its_entry_is_missed(store: Store, address: str) -> None:
+    name = (await store.precedents.publish("Lease", "The Rent is 100")).id
+    for table in "precedents", "inventory":
+        await lose(store, address, table, "id = $1", name)
+    assert await repair.check(address)
