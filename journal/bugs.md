@@ -382,6 +382,10 @@ The README's known issues say which are still open.
 - [LOSS-45: a restore from a node's folder dropped the log that its archive lacked](bug-loss-45-nodes-own-log.md)
 - [LOSS-46: a repair deleted a damaged row before it had a copy](bug-loss-46-repair-deletes-first.md)
 - [LOSS-47: a primary handed a bad block of its log on](bug-loss-47-bad-block-spreads.md)
+- [LOSS-54: a damaged history of timelines spoiled an archive unseen](bug-loss-54-rotten-history.md)
+- [LOSS-55: two timelines had one number and one fork](bug-loss-55-twin-timelines.md)
+- [LOSS-56: old disks that the off-site archive had stopped took writes after a failover](bug-loss-56-stopped-store-resumes.md)
+- [LOSS-57: lost rows of PostgreSQL's catalogue do not come back (open)](bug-loss-57-reused-catalogue-page.md)
 - [LOSS-48: a backup dropped the sound text of a session whose row was lost](bug-loss-48-text-of-lost-row.md)
 - [LOSS-49: a bad block of log was archived, and the status stayed clean](bug-loss-49-bad-block-archived.md)
 - [LOSS-50: the upgrade condemned a sound file that ends in NULs](bug-loss-50-upgrade-condemns-nuls.md)
