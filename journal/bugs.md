@@ -503,6 +503,7 @@ The README's known issues say which are still open.
 - [STOP-62: a blank page of an index stopped every record of removals](bug-stop-62-blank-index-stops-records.md)
 - [STOP-63: in a rush, sessions under way waited for prompts that a twin had begun](bug-stop-63-take-over-in-a-rush.md)
 - [STOP-65: a spare model that went wrong ended the worker](bug-stop-65-spare-model.md)
+- [STOP-70: a worker that restarted killed its firm's tunnel](bug-stop-70-inherited-children.md)
 - [STOP-66: bulk work kept a firm's room while a lawyer awaited it](bug-stop-66-bulk-keeps-room.md)
 - [STOP-67: one user's masked batches all but stopped everybody else's](bug-stop-67-masked-batches.md)
 - [STOP-69: sessions that awaited room held the gate's places](bug-stop-69-room-waiters.md)

@@ -41,7 +41,7 @@ async def run(stop):
 node._LAST_S = 0.1
 worker.Credentials = Mock(**{{"return_value.identity.name": "a"}})
 worker.Worker = Mock(**{{"return_value.run": run}})
-worker._serve(Mock(firm="a", identity=""), Mock(), Mock())
+worker._serve(Mock(firm="a", identity=""), Mock(), Mock(), Mock())
 """
 IDLE = """
     def elsewhere():
@@ -60,6 +60,25 @@ FORKING = """
     signal.raise_signal(signal.SIGUSR1)
     await later.wait()
     assert not stop.is_set()
+"""
+RESTARTING = """
+import os, subprocess
+from unittest.mock import AsyncMock, Mock
+import psutil
+from enbanc.cli import worker
+
+def start(*_):
+    children.append(subprocess.Popen("cat", stdin=subprocess.PIPE))
+    return Mock(), []
+
+children = []
+start()
+worker._load = start
+worker.Credentials = Mock(**{"return_value.identity.name": "a"})
+worker.Worker = Mock(**{"return_value.run": AsyncMock(return_value=True)})
+os.execv = lambda *_: print(*(psutil.pid_exists(child.pid) for child in children))
+worker.config.load = lambda *_: Mock(firm="a", identity="")
+worker.worker(Mock(invoked_subcommand=None), None)
 """
 LOCKED = """
     await asyncio.to_thread(ctypes.PyDLL(None).system, sys.argv[1].encode() % os.getpid())  # with the lock
@@ -125,6 +144,10 @@ def test_a_signal_wakes_a_worker_that_has_no_timer_running(number: int) -> None:
 
 def test_a_signal_to_a_back_ends_forked_helper_does_not_stop_the_worker() -> None:
     subprocess.run(served(FORKING), check=True, timeout=120)
+
+
+def test_a_restart_ends_the_back_ends_helpers_but_not_a_tunnel_that_the_worker_inherited() -> None:
+    assert subprocess.check_output([sys.executable, "-c", RESTARTING], timeout=120) == b"True False\n"
 
 
 def test_a_stop_that_comes_while_the_lock_is_held_for_a_moment_is_an_ordinary_one() -> None:

@@ -42,9 +42,9 @@ _PATH = "The path to the coordinators"
 @reconfigurable(WorkerConfig)
 def worker(read: Callable[[], WorkerConfig]) -> None:
     """Serve a firm's model to the consortium's coordinators."""
-    settings = read()
+    settings, restart = read(), _restarter(sys.orig_argv[1:])
     holdings, _ = _load(settings)  # It tries the others again, and logs why they fail.
-    _serve(settings, holdings, read)
+    _serve(settings, holdings, read, restart)
 
 
 @app.command()
@@ -61,6 +61,7 @@ def join(
     """Make this firm's key, have it certified, write worker.toml, and serve."""
     kit, folder = read_kit(kit_file), folder.resolve()
     file = folder / "worker.toml"
+    restart = _restarter(["-P", "-m", "enbanc", "worker", "--config", str(file)])
     paths = [str(path.resolve()) for path in model]
     chosen = {"firm": kit.firm, "identity": str(folder / "identity"), "models": paths}
     limits = {"server": server, "max_entries": max_entries, "audits": audits, "proxy": proxy}
@@ -90,8 +91,7 @@ def join(
         )
     typer.echo(f"From now on, serve with: enbanc worker --config {file}")
     if start:
-        again = ["-P", "-m", "enbanc", "worker", "--config", str(file)]
-        _serve(settings, holdings, lambda: config.load(WorkerConfig, file), again)
+        _serve(settings, holdings, lambda: config.load(WorkerConfig, file), restart)
 
 
 @app.command()
@@ -147,9 +147,11 @@ def _load(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
 
 
 def _serve(
-    settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig], again: Sequence[str] = ()
+    settings: WorkerConfig,
+    holdings: Holdings,
+    read: Callable[[], WorkerConfig],
+    restart: Callable[[], object],
 ) -> None:
-    """`again` has Python's arguments for a restart, if they are not this process's own."""
     log.configure(f"{settings.firm}/{settings.server}")
     credentials = Credentials(settings.identity, Role.FIRM)
     if (certified := credentials.identity.name) != settings.firm:
@@ -159,15 +161,27 @@ def _serve(
     async def run(stop: asyncio.Event) -> None:
         heed_signals(stop)
         if await server.run(stop):
-            _restart(again or sys.orig_argv[1:])
+            restart()
 
     serve(run, settings.identity)
 
 
-def _restart(arguments: Sequence[str]) -> NoReturn:
-    """It needs no service manager. A back end's helpers go too, since they may hold its memory or ports."""
-    for helper in (helpers := psutil.Process().children(recursive=True)):
-        with contextlib.suppress(psutil.Error):
-            helper.kill()
-    psutil.wait_procs(helpers, timeout=5)
-    os.execv(sys.executable, [sys.executable, *arguments])
+def _restarter(arguments: Sequence[str]) -> Callable[[], NoReturn]:
+    """Replaces this process with Python and these arguments, so it needs no service manager.
+
+    Helpers that a back end starts from now on go too, since they may hold its memory or ports.
+    """
+    inherited = set(psutil.Process().children())
+
+    def restart() -> NoReturn:
+        helpers = []
+        for child in set(psutil.Process().children()) - inherited:
+            with contextlib.suppress(psutil.Error):
+                helpers += [child, *child.children(recursive=True)]
+        for helper in helpers:
+            with contextlib.suppress(psutil.Error):
+                helper.kill()
+        psutil.wait_procs(helpers, timeout=5)
+        os.execv(sys.executable, [sys.executable, *arguments])
+
+    return restart
