@@ -3,9 +3,11 @@
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import AsyncMock
 
 import pytest
 
+from enbanc.gateway.masking.withdrawing import Withdrawals
 from enbanc.gateway.reading import retention
 from tests.gateway.batches.desk import line
 from tests.gateway.masking.office import Office, office_on
@@ -109,3 +111,44 @@ async def test_a_prefills_names_do_not_stay_for_good(office: Office, end: str) -
 
 async def test_a_programs_own_id_on_her_message_names_no_session(office: Office) -> None:
     assert await office.got(await office.respond([{"role": "user", "content": ELK, "id": "5f" * 12}])) == ELK
+
+
+@pytest.mark.parametrize("between", [[], [True], [{"release": [NAME]}, True]], ids=str)
+async def test_a_later_hide_binds_all_that_grows_from_the_same_draft(
+    office: Office, between: list[Any]
+) -> None:
+    for first in None, True, {"hide": ["heron"]}:
+        last = root = await office.user.create(f"{ELK} of {NAME}", mask=first)
+        unrelated = await office.user.create(ELK, mask=first)
+        for mask in *between, HIDE:
+            last = await office.user.create(f"{ELK} of {NAME}", parent=last, mask=mask)
+        for link in "parent", "mask_like":
+            assert "elk" not in await office.sent(ELK, **{link: root})
+        assert await office.sent(ELK, parent=unrelated) == ELK
+        assert await office.sent(ELK, parent=root, mask=await office.user.releasing("elk")) == ELK
+        assert "elk" not in await office.sent(ELK, parent=root)
+
+
+async def test_the_write_that_saves_a_hide_withdraws_what_waits(
+    office: Office, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    waiting = [await office.user.create(text, matter="Sale") for text in (ELK, "The fee")]
+    monkeypatch.setattr(Withdrawals, "after_hide", AsyncMock())  # As if the gateway died after the write.
+    await office.user.create(ELK, matter="Sale", mask=HIDE)
+    assert await office.failed(*waiting) == [True, False]
+
+
+async def test_stopping_a_session_withdraws_only_the_earlier_prefills_of_its_text(office: Office) -> None:
+    its, other = await office.prefill(ELK), await office.prefill("The fee")
+    draft = await office.user.create(f"{ELK} closes")
+    later = await office.prefill(ELK)
+    await office.user.call("POST", f"/v1/sessions/{draft}/cancel")
+    assert await office.failed(its, other, later) == [True, False, False]
+
+
+async def test_only_its_user_finds_a_prefill_by_its_key(office: Office) -> None:
+    asked = {"json": {"prompt": ELK}, "headers": {"Idempotency-Key": "once"}}
+    made = await office.user.call("POST", "/v1/prefills", 201, **asked)
+    assert (await office.user.get("/v1/prefills", key="once"))["id"] == made["id"]
+    await office.user.get("/v1/prefills", 404)
+    await (await office.rig.client("Grace")).get("/v1/prefills", 404, key="once")

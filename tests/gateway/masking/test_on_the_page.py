@@ -62,7 +62,6 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
     assert later["terms"] == {"hide": ["Ida Marlowe"], "release": []}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-57: it sends the old terms alone")
 async def test_another_seed_heeds_a_later_hide_in_a_draft_with_no_matter(page: Page, rig: Rig) -> None:  # noqa: F811
     old = await rig.user.create("The osprey pays the heron", mask={"hide": ["heron"]})
     await rig.user.create("The osprey pays", parent=old, mask={"hide": ["osprey"]})
@@ -71,6 +70,15 @@ async def test_another_seed_heeds_a_later_hide_in_a_draft_with_no_matter(page: P
     async with page.expect_response("**/v1/masks*") as previewed:
         await button(page, "Try another seed").click()
     assert "osprey" not in (await (await previewed.value).json())["prompt"]
+
+
+async def test_another_seed_does_not_just_resend_what_a_hide_withdrew(page: Page, rig: Rig) -> None:  # noqa: F811
+    old = await rig.user.create("The osprey pays", mask=True)
+    await rig.user.create("The osprey pays", parent=old, matter="Sale", mask={"hide": ["osprey"]})
+    await sign_in(page, f"{rig.url}/#/draft/{old}", rig.user.key)
+    await button(page, "Try another seed").click()
+    await expect(page.locator("#draft-problem")).to_contain_text("shows a term that you hid later")
+    assert len((await rig.user.get("/v1/sessions"))["data"]) == 2
 
 
 async def test_her_terms_stay_hidden_if_the_draft_that_she_edits_is_deleted(page: Page, rig: Rig) -> None:  # noqa: F811

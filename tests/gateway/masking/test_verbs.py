@@ -55,11 +55,16 @@ async def test_a_clauses_subject_is_no_party(rig: Rig) -> None:
 async def test_a_name_that_picks_out_a_clause_stays_hidden(rig: Rig) -> None:
     for name in "Project Heron", "Silver Lake", "Iron Mountain":
         assert name.split()[1] not in await sent(rig, f"Redraft the {name} clause so that it is mutual")
+        assert name.split()[1] not in await sent(rig, f"Draft a {name} clause.")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-54: it reads as an instruction")
 async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) -> None:
     assert "Shell" not in await sent(rig, DEED + "Shell Quillon, the joint venture")
+    for name in "Shell Marlowe Foods", *(f"{x} Quillon" for x in ("Shell", "Target", "Harvest", "Anchor")):
+        for rest in "", " as guarantor", " to pay the rent", "'s obligations", " of Leeds agrees":
+            assert name.split()[0] not in await sent(rig, DEED + name + rest)
+    for rest in ", the joint venture", " and its lenders shall pay", "'s debts are due":
+        assert "Price" not in await sent(rig, f"{DEED}Price Quillon{rest}")
 
 
 async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:

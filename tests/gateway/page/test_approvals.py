@@ -4,7 +4,7 @@ import pytest
 from playwright.async_api import Page, expect
 
 from enbanc.wire.feed import Cancel
-from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, hold, previewed, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, hold, press, previewed, sign_in
 from tests.gateway.page.test_contracts import APPROVE, CONTRACT
 from tests.gateway.page.test_leaks import stored
 from tests.gateway.rig import Rig, until
@@ -73,7 +73,6 @@ async def test_an_approval_whose_answer_a_reload_lost_is_not_called_unsent(page:
     assert "the firms may have got the contract" in said and "did not send" not in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-33: the page never learnt its id")
 async def test_an_approval_whose_answer_a_reload_lost_can_be_discarded(page: Page, rig: Rig) -> None:
     held = await hold(page, "POST", "**/v1/prefills*")
     waiting = await approve(page, rig)
@@ -82,4 +81,32 @@ async def test_an_approval_whose_answer_a_reload_lost_can_be_discarded(page: Pag
     await button(page, "Discard it").click()
     await page.get_by_label("Opening words").fill("Later words")
     await expect(page.locator("#outgoing")).to_have_text("Later words")
-    assert Cancel(waiting, deleted=True) in rig.puppet.heard
+    await until(lambda: Cancel(waiting, deleted=True) in rig.puppet.heard)
+
+
+async def test_an_approval_that_arrives_after_a_reload_and_a_discard_is_erased(page: Page, rig: Rig) -> None:
+    await page.route("**/v1/prefills?prompt=0", lambda _: None)
+    await sign_in(page, rig.url, rig.user.key)
+    await page.locator("[name=precedent]").fill(CONTRACT)
+    async with page.expect_request("**/v1/prefills?prompt=0") as asked:
+        await button(page, APPROVE).click()
+    request = await asked.value
+    late = {"json": request.post_data_json, "headers": request.headers}
+    async with page.expect_response(lambda answer: "v1/prefills" in answer.url and answer.status == 404):
+        await page.reload()
+    await button(page, "Discard it").click()
+    await expect(page.locator("[name=precedent]")).to_have_value("")
+    await page.reload()
+    async with rig.http.post(f"{rig.url}/v1/prefills", **late) as answer:
+        waiting = (await answer.json())["id"]
+    await until(lambda: Cancel(waiting, deleted=True) in rig.puppet.heard)
+
+
+async def test_stopping_a_draft_that_waits_withdraws_its_contract(page: Page, rig: Rig) -> None:
+    waiting = await approve(page, rig)
+    await expect(page.locator("#prefill-note")).to_contain_text("reading")
+    await press(page, "Start drafting")
+    assert (await rig.store.sessions.get(waiting)).open
+    async with page.expect_response("**/cancel*"):
+        await button(page, "Stop").click()
+    assert not (await rig.store.sessions.get(waiting)).open

@@ -23,7 +23,8 @@ from enbanc.masking.match.hiding import OWN, Hidden, Source, hide
 from enbanc.masking.match.matching import Effort
 from enbanc.masking.match.parties import ShortForms
 from enbanc.store import Damaged, Store
-from enbanc.store.tables.scopes import Change, Remembered, Scope, is_matter, matter_key, new_family
+from enbanc.store.tables.families import branch_of, kin_of
+from enbanc.store.tables.scopes import Change, Choice, Remembered, Scope, is_matter, matter_key, new_family
 
 Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 
@@ -41,11 +42,13 @@ class Context:
 
     user: str
     own: str
-    """Its matter's scope, or its family's. A family is stored once it has a choice."""
+    """Its matter's scope, or its family's. A family is stored with a choice or a masked continuation."""
     mask: bool | AskedTerms | None
     sources: Sources
     further: list[str] = field(default_factory=list)
     """The scopes of its sources, nearest first."""
+    kin: list[str] = field(default_factory=list)
+    """The other families that grew from the same drafts as its sources. Only their Hides count."""
     read: Remembered = field(default_factory=lambda: Remembered(0, 0, {}))
     """All those, as they last were."""
     progress: Progress = field(default_factory=Progress)
@@ -66,7 +69,11 @@ class Context:
         return self.sources.masked or bool(self.sources.found) or any(hiding)
 
     def scope(self, name: str) -> Scope:
-        return self.read.scopes.get(name, Scope())
+        scope = self.read.scopes.get(name, Scope())
+        if name in self.kin:
+            hides = (Choice(each.spellings, each.hidden_at) for each in scope.choices if each.hidden_at)
+            return Scope(scope.revision, tuple(hides))
+        return scope
 
     def names_in(self, scopes: Iterable[str]) -> dict[str, str]:
         return {term: kind for name in scopes for term, kind in self.scope(name).detected.items()}
@@ -78,7 +85,8 @@ class Context:
     def revisions(self, *, choosing: bool = False) -> dict[str, int | None]:
         """Of the scopes that its sessions refer to."""
         is_stored = is_matter(self.own) or self.own in self.sources.scopes or self.scope(self.own).revision
-        names = [self.own] * bool(is_stored or choosing) + self.further
+        continues = self.sources.families and self.masked
+        names = [self.own] * bool(is_stored or choosing or continues) + self.further
         return {name: None if self.mask is False else self.scope(name).revision for name in names}
 
     def chosen(self, forms: ShortForms) -> Choices:
@@ -104,7 +112,7 @@ class Context:
     def released(self) -> Choices:
         """The choices of its scopes, once its releases are made."""
         read, asked = self.read, self.asked
-        further = {name: self.scope(name).choices for name in self.further}
+        further = {name: self.scope(name).choices for name in (*self.further, *self.kin)}
         choices = Choices(self.scope(self.own).choices, further, self.own)
         seen = {term.strip(): read.counted_in(asked.seen_for(term)) for term in asked.release}
         choices.release(seen, seen.__getitem__)
@@ -126,12 +134,12 @@ class Masker:
         self.detector = Detector()
 
     async def begin(self, user: str, label: str, mask: bool | AskedTerms | None, sources: Sources) -> Context:
-        """A draft with no matter joins the family of its parent, if that has one.
+        """A draft with no matter joins the family of its nearest source that has no matter either.
 
         With a new release it founds a family within that one, or the release would reach its siblings.
         """
         theirs = sources.scopes
-        family = next((first for first in theirs[:1] if not is_matter(first)), None)
+        family = next(iter(sources.families), None)
         own = matter_key(label) if label else family or new_family()
         context = Context(user, own, mask, sources, [each for each in theirs if each != own])
         await self.refresh(context)
@@ -139,20 +147,23 @@ class Masker:
         if any(read.counted_in(asked.seen_for(term)) > read.counted for term in asked.release):
             raise RequestError("mask.seen must be a version that POST /v1/masks gave you", "mask")
         if own == family and asked.release and (await asyncio.to_thread(context.released)).changed():
-            context.own, context.further = new_family(), theirs
+            context.own, context.further = branch_of(family), theirs
+            await self.refresh(context)
         return context
 
     async def refresh(self, context: Context) -> None:
         if context.mask is False:
             return
         scopes, sources = {context.own, *context.further}, context.sources
-        read = await self._store.scopes.read(context.user, scopes, scopes)
+        families = [*sources.families, *(each for each in sources.scopes if not is_matter(each))]
+        kin = await kin_of(self._store.database, context.user, families)
+        read = await self._store.scopes.read(context.user, {*scopes, *kin}, scopes)
         if not read.scopes.keys() >= set(sources.scopes):
             # If a source is still there after the read, its scopes must have been too.
             if len(await self._store.scopes.of(sources.sessions)) < len(sources.sessions):
                 raise no_such_parent()
             raise Damaged(f"choices of user {context.user} are missing")
-        context.read = read
+        context.read, context.kin = read, [each for each in kin if each not in scopes]
 
     async def detect(
         self, new: NewSession, request: SessionRequest, progress: Progress, known: Mapping[str, str] = {}

@@ -13,7 +13,8 @@ from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking import choices
 from enbanc.gateway.masking.choices import Line
 from enbanc.masking.match.placeholders import kind_of
-from enbanc.store.tables.scopes import digest, matter_key
+from enbanc.store.tables.families import family_of
+from enbanc.store.tables.scopes import digest, is_matter, matter_key
 
 _MOST_SCOPES = 1000
 _LINES_A_TERM = 20
@@ -37,6 +38,8 @@ class Sources:
     sessions: list[str] = field(default_factory=list)
     scopes: list[str] = field(default_factory=list)
     """Of them all, nearest first."""
+    families: list[str] = field(default_factory=list)
+    """Of those with no matter, nearest first. They need not be stored yet."""
     lines: dict[tuple[str, ...], Line] = field(default_factory=dict)
     """Sources with the same matter and scopes are of one line."""
 
@@ -44,6 +47,9 @@ class Sources:
         session = draft.session
         self.sessions.append(session.id)
         self.scopes = list(dict.fromkeys([*self.scopes, *scopes]))
+        if not session.matter:
+            has_one = scopes and not is_matter(scopes[0])
+            self.families.append(scopes[0] if has_one else family_of(session.id))
         found, released = dict(session.absent_names), set[str]()
         if masking := session.masking:
             sent = tuple(turn.content for turn in masking.messages) or (masking.prompt,)

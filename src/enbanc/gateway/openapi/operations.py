@@ -74,6 +74,12 @@ GROUPS: dict[str, list[Operation]] = {
             headers=_ONCE,
         ),
         Operation(
+            "GET /v1/prefills",
+            "Find a prefill whose answer was lost, without sending its text again.",
+            views.SessionView,
+            query={"key": ("string", "The Idempotency-Key that it was sent with."), **_PROMPT},
+        ),
+        Operation(
             "GET /v1/sessions",
             "List your sessions, newest first.",
             views.Page,
@@ -115,7 +121,7 @@ GROUPS: dict[str, list[Operation]] = {
             views.SessionView,
             query=_PROMPT,
         ),
-        Operation(f"DELETE {_SESSION}", "Erase a session for good.", views.Deleted),
+        Operation(f"DELETE {_SESSION}", "Erase a session.", views.Deleted),
         Operation(
             "POST /v1/masks",
             "See what the firms would get of a prompt. If you accept events and it takes a while, they are "
@@ -174,7 +180,7 @@ GROUPS: dict[str, list[Operation]] = {
             },
         ),
         Operation("POST /v1/responses/{id}/cancel", "Stop a response. Its committed text stays.", Response),
-        Operation("DELETE /v1/responses/{id}", "Erase a response for good.", views.Deleted),
+        Operation("DELETE /v1/responses/{id}", "Erase a response.", views.Deleted),
         Operation("GET /v1/models", "List the one model.", shapes.ModelList),
         Operation("GET /v1/models/{model}", "Describe the model `enbanc`.", shapes.ModelCard),
     ],
@@ -197,7 +203,7 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("GET /v1/files/{id}/content", "Download a file.", media=JSON_LINES),
         Operation(
             "DELETE /v1/files/{id}",
-            "Erase a file for good. An input file's batches stop, and a result file's sessions go with it.",
+            "Erase a file. An input file's batches stop, and a result file's sessions go with it.",
             batches.DeletedFile,
         ),
         Operation(
@@ -272,7 +278,7 @@ GROUPS: dict[str, list[Operation]] = {
             },
         ),
         Operation("POST /v1/admin/evaluations", "Measure a roster's loss.", Evaluation, NewEvaluation),
-        Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session for good.", views.Deleted),
+        Operation("DELETE /v1/admin/sessions/{id}", "Erase anybody's session.", views.Deleted),
         Operation("GET /v1/admin/masking", "See whose requests are all masked.", AlwaysMasked),
         Operation("PUT /v1/admin/masking", "Mask all of a user's or a firm's.", AlwaysMasked, MaskingRule),
         Operation("GET /v1/admin/retention", "See how long sessions are kept.", Retention),

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from enbanc.domain.events import Commit, Queued, Reading
 from enbanc.domain.request import PrefillRequest, RequestError, SessionRequest
-from enbanc.domain.session import Detail, Transcript
+from enbanc.domain.session import PREFILL, Detail, Transcript
 from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import (
     CALLER,
@@ -24,7 +24,7 @@ from enbanc.gateway.context import (
     whole_number,
 )
 from enbanc.gateway.http import sse
-from enbanc.gateway.http.replies import reply
+from enbanc.gateway.http.replies import no_such_session, reply
 from enbanc.gateway.masking import progress
 from enbanc.gateway.reading import retention
 from enbanc.gateway.reading.events import Event, Heartbeat
@@ -47,6 +47,16 @@ async def create(request: web.Request) -> web.Response:
 @routes.post("/v1/prefills")
 async def prefill(request: web.Request) -> web.Response:
     return await _create(request, PrefillRequest, max_tokens=1)
+
+
+@routes.get("/v1/prefills")
+async def find_prefill(request: web.Request) -> web.Response:
+    """To repeat the request would also find it, but would send a text that had not arrived."""
+    gateway, user = request.app[GATEWAY], await caller(request)
+    session = await gateway.store.sessions.by_idempotency_key(user.id, query_text(request, "key") or "")
+    if session is None or not session.id.startswith(PREFILL):
+        raise no_such_session()
+    return reply(await _viewer(request)(await _read(request, session.id)))
 
 
 async def _create(request: web.Request, kind: type[SessionRequest], **fixed: object) -> web.Response:
@@ -128,7 +138,9 @@ async def cancel(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     view = _viewer(request)
     await gateway.sessions.cancel(user, request.match_info["id"])
-    return reply(await view(await _read(request, request.match_info["id"])))
+    stopped = await _read(request, request.match_info["id"])
+    await gateway.intake.withdrawals.after_stop(stopped.session)
+    return reply(await view(stopped))
 
 
 @routes.delete(_SESSION)

@@ -147,8 +147,11 @@ class Intake:
         create = partial(self._store.sessions.create, new, session_id=HOLDER + line.stem(0))
         while True:
             change = await asyncio.to_thread(context.hiding)
+            due, failing = await self.withdrawals.before_hide(context)
             with contextlib.suppress(Outdated):
-                session, _ = await create(conditions=Conditions(change=change, guard=line.guard))
+                conditions = Conditions(change=change, guard=line.guard)
+                session, _ = await create(conditions=conditions, beside=failing)
+                await self._note_withdrawn(due)
                 return await self._withdraw_for(session, request)
             await self._drafts.masker.refresh(context)
 
@@ -255,6 +258,7 @@ class Intake:
                 await stack.enter_async_context(self._admitted(asker, *each))
                 for each in zip(ids, news, strict=True)
             ]
+            due, failing = await self.withdrawals.before_hide(context) if context else ([], [])
             await stack.enter_async_context(self._turn(news, change))
             while True:
                 news, change = await self._finish(drafts, context)
@@ -269,9 +273,10 @@ class Intake:
                 conditions = Conditions(
                     True, asker.key_id, asker.deletions, change, guard, asker.user.masked_firms
                 )
-                sent[:] = [_Write(first, siblings, conditions, beside)]
+                sent[:] = [_Write(first, siblings, conditions, beside + failing)]
                 try:
-                    return await self._send(sent[0], asker)
+                    started = await self._send(sent[0], asker)
+                    break
                 except KeyRevoked:
                     raise invalid_key() from None
                 except Outdated:
@@ -279,6 +284,8 @@ class Intake:
                         await self._drafts.masker.refresh(context)
                     if not first.new.masking:
                         await self._require_still_unmasked(asker, context)
+        await self._note_withdrawn(due)
+        return started
 
     async def _finish(
         self, drafts: list[Draft], context: Context | None
@@ -311,6 +318,10 @@ class Intake:
         asker.user = user
         if user.always_masked or (context and context.masked):
             raise _NowMasked
+
+    async def _note_withdrawn(self, due: list[str]) -> None:
+        if due:
+            await outwait(partial(self.withdrawals.after_write, due), self._config.store_wait_s)
 
     async def _withdraw_for(self, session: Session, request: SessionRequest) -> None:
         if isinstance(request.mask, Terms) and request.mask.hide:

@@ -36,6 +36,8 @@ from enbanc.masking.match.words import (
 _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
 """The model's chance from which an unusual word counts as a name, an ordinary one does, and an ordinary
 one does in a clause that is all capitals."""
+_KNOWN = 0.8
+"""From which words with no context are a name, as Silver Lake is and Modern Slavery is not."""
 _LEADING = re.compile(rf"\b(?:{PARTICLE} |(?:al|el|d)['-]){{1,2}}\Z")
 _TRAILING = re.compile(r",? (?:Jr|Sr|JR|SR|II|III|IV)\b|-[a-z]{2,5}\b")
 _UNCASED = re.compile(
@@ -211,10 +213,11 @@ def _judged(reading: Reading, run: Run) -> tuple[str, bool] | None:
     if not telling and fits and previous not in _NOT_BEFORE_A_NAME and chance >= _CERTAIN:
         return kind, True
     is_role = _BEFORE_A_ROLE.search(before) and ends_a_phrase(reading, run[-1])
-    is_subject = _CLAUSE.match(reading.flat, end) and previous in ("a", "an")
-    if not own or (
-        (is_role or (is_subject and not (is_person or is_body))) and all(is_common(word.text) for word in run)
-    ):
+    may_be_subject = (
+        _CLAUSE.match(reading.flat, end) and previous in ("a", "an") and not (is_person or is_body)
+    )
+    is_subject = may_be_subject and reading.apart(text).chance < _KNOWN
+    if not own or ((is_role or is_subject) and all(is_common(word.text) for word in run)):
         return None
     if len(run) == 1 and is_bare_command(reading, run[0]):
         return None

@@ -16,6 +16,13 @@ _NEEDS_ITS_STOP = re.compile(r"(?i)(?:\b(?:inc|corp|co)|\.[a-z])\.\Z")
 _AUXILIARIES = listed(
     "are can cannot could did do does had has have hereby is may might must shall should was were will would"
 )
+_FINITE = _AUXILIARIES - {"do", "have"}
+_NAMED = 0.6
+_MAIN_CLAUSE = re.compile(
+    r"(?:'s?)? (?=[^(])((?:(?!\b(?:after|because|before|if|once|that|unless|until|wh\w+)\b)[^.;:\n]){0,200})"
+)
+"""What follows an instruction's object. A name that stands alone, or before a comma or bracket, has none."""
+_AFTER_AN_OBJECT = re.compile(r" (?:against|for|from|into|until|within) ")
 _UNBOUND = listed("allow assume clarify confirm deny ensure give let say specify stipulate suppose")
 """Verbs after which a name may have a verb of its own, or what looks like one: Give Acme Ltd rights."""
 DRAFTING = listed(
@@ -83,31 +90,32 @@ def is_command(reading: Reading, first: Word, end: int) -> bool:
         return False
     stands_alone = text.count(name) > text.count(f"{first.text} {name}")
     after = text[end : end + 80]
-    return stands_alone or any(
+    return (stands_alone and _reads_as_a_command(reading, first, end)) or any(
         verb in verbs and re.match(each, after) for each, verbs in _COMPLEMENTS.items()
     )
 
 
 def may_be_command(reading: Reading, first: Word, end: int) -> bool:
     """Whether a name's first word is a verb, should the rest prove to be a known party."""
-    return (
-        first.text.istitle()
-        and opens_a_sentence(reading, first)
-        and is_base_verb(first.text)
-        and not has_a_verb_next(reading, end)
-        and not _is_given_name(reading, first.text)
-    )
+    if not (first.text.istitle() and opens_a_sentence(reading, first) and is_base_verb(first.text)):
+        return False
+    if not _reads_as_a_command(reading, first, end):
+        return False
+    chance, kind = reading.apart(first.text, ("Ask",), (".",))
+    return chance < _NAMED or (kind != "PER" and bool(_AFTER_AN_OBJECT.match(reading.text, end)))
 
 
-def _is_given_name(reading: Reading, word: str) -> bool:
-    """Beside a name the model takes any word for part of it. Apart from that, it tells Mark from Ban."""
-    _, guess, _ = reading.model.guess(["Ask", word, "."], [range(3)])
-    return guess.kind == "PER" and guess.chance > 0.6
+def _reads_as_a_command(reading: Reading, first: Word, end: int) -> bool:
+    """Beside a name the model takes any word for part of it. Apart from that, it tells Shell from Ban."""
+    rest = _MAIN_CLAUSE.match(reading.text, end)
+    if not rest or has_a_verb_next(reading, end) or not _FINITE.isdisjoint(rest[1].split()):
+        return False
+    return reading.apart(first.text, after=("the", "supplier", ".")).chance < _NAMED
 
 
 def has_a_verb_next(reading: Reading, end: int) -> bool:
     """Whether one such as "shall" or "pays" follows what ends there."""
     after = re.match(r"\.? ([a-z]+)", reading.flat[end : end + 30])
     word = after[1] if after else ""
-    is_finite = word in _AUXILIARIES - {"do", "have"} or (word and is_inflected(word, "VERB"))
+    is_finite = word in _FINITE or (word and is_inflected(word, "VERB"))
     return bool(is_finite) and not word.endswith("ing")

@@ -81,3 +81,6 @@ export const sessionPath = (id, rest = "") => `v1/sessions/${encodeURIComponent(
 
 /** The same, for an answer without the session's prompt, which may be a whole contract. */
 export const outputPath = (id, rest = "") => sessionPath(id, `${rest}?prompt=0`);
+
+/** For the header Idempotency-Key. */
+export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");

@@ -22,6 +22,10 @@ const TAGS = { kept: "span", inserted: "ins", deleted: "del" };
 const CHANGED =
   "Nothing was sent, because the firms would not get what they got for this draft. Read what they would get now, " +
   "and press the button again to send that. To hide more, choose “Edit and continue”.";
+const HIDDEN_SINCE = "you hid a term";
+const WITHDRAWN =
+  "Nothing was sent, because this draft shows a term that you hid later. Check that the firms would not get it now, " +
+  "and press the button again to send that. If it still shows, choose “Edit and continue” and hide it.";
 const DELETING = "There is no answer yet, so the draft may or may not have been deleted. Trying again…";
 
 export class Draft {
@@ -181,9 +185,14 @@ export class Draft {
     const body = { ...inherited(session), ...text, parent, mask: masking ? true : undefined };
     const [signal, read] = [this.#signal, this.#read];
     try {
-      // A sibling may not share this one's choices. With no `seen`, its releases take back no Hide.
+      if (!session.matter) body.mask_like = id; // Nothing else links it to what she hid in this one's continuations.
+      // Its parent may not share this one's releases. With no `seen`, they take back no Hide.
       if (masking && !session.matter) body.mask = masking.terms;
-      const now = masking && (await preview(this.#api, body));
+      // The Hide that withdrew it may be another line's or matter's, which does not bind a sibling.
+      const withdrawn = session.error?.includes(HIDDEN_SINCE);
+      if (withdrawn) body.mask ??= true;
+      const now = body.mask && (await preview(this.#api, body));
+      if (withdrawn && read === masking) return signal.aborted || this.#showChange(now, WITHDRAWN);
       if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       if (signal.aborted || this.#deleting === signal) return;
       await this.#await(start(this.#api, formSlot("again", id), { body, read: now, count }), signal);
@@ -196,11 +205,11 @@ export class Draft {
     }
   }
 
-  #showChange(masking) {
+  #showChange(masking, why = CHANGED) {
     this.#read = masking;
     showMasked(byId("would-get"), masking);
     Object.assign(byId("would-get-box"), { hidden: false, open: true }).scrollIntoView({ block: "center" });
-    say(this.#problem, inDoubt(formSlot("again", this.#session.id)) ? `${CHANGED} ${UNANSWERED}` : CHANGED, "wait");
+    say(this.#problem, inDoubt(formSlot("again", this.#session.id)) ? `${why} ${UNANSWERED}` : why, "wait");
   }
 
   async #await(outcome, signal = this.#signal) {

@@ -1,6 +1,6 @@
 // Letting the firms read her contract while she types. Only her press sends it, as with a draft.
 
-import { ALWAYS, outputPath, persist, sessionPath } from "./api.js";
+import { ALWAYS, newKey, outputPath, persist, sessionPath, sleep } from "./api.js";
 import { byId, say } from "./dom.js";
 import { drop, keep, recall } from "./kept.js";
 import { explain } from "./refusals.js";
@@ -15,6 +15,11 @@ const ENDINGS = {
 const SENT = "The contract was sent for the firms to read.";
 const UNANSWERED = "There is no answer, so the firms may have got the contract as it is shown here.";
 const CHANGED = "What the firms would get has changed since you let them read it. They may have the earlier text.";
+
+/** A request that got no answer may still be on its way. It is looked for this often, and for this long. */
+const [SEEK_MS, SOUGHT_MS] = [1000, 600_000];
+/** The slot of the requests that have no answer, by key. Each has its `form`, its `time`, and its `end` if she withdrew it. */
+const ASKED = "approving";
 
 const slotOf = (form) => `approved-${form}`;
 
@@ -32,11 +37,12 @@ export class Prefill {
   /** Whether this visit has yet to learn what the firms would get. */
   #opening = false;
   #watching = new AbortController();
-  /** The requests that have no answer yet, each with its `form`, and how it is to `end` if she has withdrawn it. */
-  #unanswered = new Set();
+  /** The keys of the requests whose answers this page still waits for. */
+  #underWay = new Set();
 
   constructor(api) {
     this.#api = api;
+    for (const key in recall(ASKED)) this.#seek(key);
   }
 
   /** Show what she approved in this form before. */
@@ -69,7 +75,7 @@ export class Prefill {
 
   #erase() {
     for (const id of this.#kept.ids) this.#delete(id);
-    for (const request of this.#awaited) request.end = this.#delete;
+    for (const [key, request] of this.#awaited) noteAsked(key, { ...request, end: "delete" });
   }
 
   /** Take in the form's `contract`, the whole text that the firms would get, if that is known, and her choices. */
@@ -88,7 +94,7 @@ export class Prefill {
     if (run && (!stands || overruled || hidden.some((term) => !run.hidden.includes(term)))) {
       // Not deleted, or the firms would also forget what comes before the change.
       if (run.id) this.#cancel(run.id);
-      for (const request of this.#awaited) request.end ??= this.#cancel;
+      for (const [key, request] of this.#awaited) noteAsked(key, { end: "cancel", ...request });
       this.#update(this.#form, { run: null, note: [CHANGED, "wait"] });
     } else this.#showOffer(run);
   }
@@ -98,20 +104,40 @@ export class Prefill {
     if (this.#kept.run) return;
     const [form, run] = [this.#form, { contract, hidden, matter, words }];
     const hides = matter && hidden.length ? [...this.hides, { matter, hidden }] : this.hides;
-    const request = { form, end: null };
-    this.#unanswered.add(request);
+    const key = newKey();
+    noteAsked(key, { form, time: Date.now() });
+    this.#underWay.add(key);
     keep(slotOf(form), { ...this.#kept, hides, run, note: [UNANSWERED] });
     this.#resume();
     try {
-      const asking = this.#api.read("v1/prefills?prompt=0", { method: "POST", body });
-      const { id } = await asking.finally(() => this.#unanswered.delete(request));
-      const ids = [...(recall(slotOf(form))?.ids ?? []), id];
-      request.end?.(id);
-      this.#update(form, request.end ? { ids } : { ids, run: { ...run, id }, note: [SENT, "busy"] });
+      const asking = this.#api.read("v1/prefills?prompt=0", { method: "POST", body, headers: { "Idempotency-Key": key } });
+      const { id } = await asking.finally(() => this.#underWay.delete(key));
+      this.#answered(key, id, run);
     } catch (error) {
-      if (!request.end) this.#update(form, { run: null, note: [error.unsure ? UNANSWERED : explain(error, true)] });
+      if (!recall(ASKED)?.[key]?.end) this.#update(form, { run: null, note: [error.unsure ? UNANSWERED : explain(error, true)] });
+      if (error.unsure) this.#seek(key);
+      else noteAsked(key);
       return error;
     }
+  }
+
+  /** Find the session of a request whose answer was lost. She is offered a new approval, so this one stops. */
+  async #seek(key) {
+    for (const { time } = recall(ASKED)[key]; ; await sleep(SEEK_MS)) {
+      const { id, status } = await this.#api.read(`v1/prefills?prompt=0&key=${key}`).catch((error) => error);
+      if (id) return this.#answered(key, id);
+      if (status === 401) return;
+      if (status === 404 && Date.now() > time + SOUGHT_MS) return noteAsked(key);
+    }
+  }
+
+  /** With no `run` to put in force, the session ends. The request is kept until that is done, for the next reload. */
+  async #answered(key, id, run) {
+    const { form, end = run ? null : "cancel" } = recall(ASKED)[key];
+    const ids = [...(recall(slotOf(form))?.ids ?? []), id];
+    if (end !== "delete") this.#update(form, end ? { ids } : { ids, run: { ...run, id }, note: [SENT, "busy"] });
+    if (end) await (end === "delete" ? this.#delete(id) : this.#cancel(id));
+    noteAsked(key);
   }
 
   get #kept() {
@@ -119,7 +145,7 @@ export class Prefill {
   }
 
   get #awaited() {
-    return [...this.#unanswered].filter(({ form }) => form === this.#form);
+    return Object.entries(recall(ASKED) ?? {}).filter(([, { form }]) => form === this.#form);
   }
 
   #update(form, changes) {
@@ -132,7 +158,7 @@ export class Prefill {
   #resume() {
     this.#watching.abort();
     const { run, note } = this.#kept;
-    const sending = this.#awaited.some(({ end }) => !end);
+    const sending = this.#awaited.some(([key, { end }]) => this.#underWay.has(key) && !end);
     if (run && !run.id && !sending) return this.#update(this.#form, { run: null }); // A reload lost the answer.
     byId("not-sent").hidden = wasApproved(this.#form);
     say(this.#note, ...(sending ? ["Sending the contract…", "busy"] : note));
@@ -170,8 +196,15 @@ export class Prefill {
 
   /** If this fails, the gateway erases the session in its own time. */
   #end(path, method) {
-    persist(() => this.#api.read(path, { method, keepalive: true }), ALWAYS).catch(() => {});
+    return persist(() => this.#api.read(path, { method, keepalive: true }), ALWAYS).catch(() => {});
   }
+}
+
+/** With no `request`, it is forgotten. */
+function noteAsked(key, request) {
+  const asked = { ...recall(ASKED), [key]: request };
+  if (Object.values(asked).some(Boolean)) keep(ASKED, asked);
+  else drop(ASKED);
 }
 
 /** Whether the firms have, or may get, some version of this form's text. */

@@ -1,6 +1,6 @@
 // Starting sessions at most once. Only her press sends a prompt: by the time of a retry she may have taken it back.
 
-import { ApiError } from "./api.js";
+import { ApiError, newKey } from "./api.js";
 import { drop, keep, recall, slots } from "./kept.js";
 import { outgoing } from "./masking.js";
 import { explain } from "./refusals.js";
@@ -68,7 +68,7 @@ export function explainStart(error) {
 
 async function postAll(api, place, { body, read, count }, signal) {
   const repeated = inDoubt(place);
-  const once = recall(slotOf(place)) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const once = recall(slotOf(place)) ?? newKey();
   keep(slotOf(place), once);
   const sessions = [];
   let remark = "";
