@@ -13,5 +13,6 @@ Any new Hide now cancels the read at once. It used to wait for the preview, and 
 
 **Cost.** The tab stores the masked contract too. A Hide that changes nothing in the contract also needs a new approval.
 
-**Open.** A reload between the press and its answer loses the session's id. The page then says that the firms may have the contract, but cannot cancel the read.
-Asking again with an idempotency key would find the id, but would also send a contract that had not arrived. `test_an_approval_whose_answer_a_reload_lost_can_be_discarded` shows this.
+**A reload between the press and its answer** lost the session's id, so the page could not cancel the read. Asking again would find the id, but would also send a contract that had not arrived.
+The tab now stores an idempotency key first, and `GET /v1/prefills?key=` finds the session by it. After a reload or a lost answer the page asks each second, for ten minutes, and stops or erases what it finds.
+`test_an_approval_whose_answer_a_reload_lost_can_be_discarded` shows it, and the next test a request that arrives late. Such a one may be read in the second before it is found.

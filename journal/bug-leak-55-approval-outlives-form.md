@@ -10,4 +10,6 @@
 
 **Cost.** Such a change needs a new approval, even if it hides nothing.
 
-**Open.** The tester once saw that stopping a draft that waits leaves its approved contract to be read. That is not fixed, and has no test.
+**Stopping a draft** that waited also left its approved contract to be read, since the tab forgets an approval once its draft starts.
+The gateway now does it, so any tab will do: cancelling a session with no token fails her earlier prefills that have none, and whose first 1,000 characters open its prompt.
+`test_stopping_a_draft_that_waits_withdraws_its_contract` shows it. Another draft of that contract then has it read in its own turn.

@@ -63,8 +63,8 @@ async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) 
     for name in "Shell Marlowe Foods", *(f"{x} Quillon" for x in ("Shell", "Target", "Harvest", "Anchor")):
         for rest in "", " as guarantor", " to pay the rent", "'s obligations", " of Leeds agrees":
             assert name.split()[0] not in await sent(rig, DEED + name + rest)
-    for rest in ", the joint venture", " and its lenders shall pay", "'s debts are due":
-        assert "Price" not in await sent(rig, f"{DEED}Price Quillon{rest}")
+    for rest in ", the joint venture", " for its part shall pay", "'s debts are due":
+        assert "Fund" not in await sent(rig, f"{DEED}Fund Quillon{rest}")
 
 
 async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:
