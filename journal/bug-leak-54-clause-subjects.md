@@ -20,5 +20,5 @@ It may fail the second, as Ban does, if a preposition such as "from" follows the
 **Tests.** `test_a_name_that_picks_out_a_clause_stays_hidden` and `test_another_company_keeps_a_first_word_that_is_also_a_verb`.
 
 **Cost and limit.** "The Modern Slavery clause", "a Golden Parachute clause" and the verb of "Treat Quillon as an agent" are masked until she releases them.
-"Spark Quillon to pay" still reads as "Force Quillon to pay" does, since neither its shape nor the model tells them apart.
+"Spark Quillon to pay" still reads as "Force Quillon to pay" does, since neither its shape nor the model tells them apart. `test_a_name_that_reads_just_as_an_instruction_is_hidden_whole` is expected to fail.
 "Ask X ." is not asked where the rest has several words and stands alone in the same passage. That was tried, and hid the verb of "Force Quillon Ltd to stop", which 0.4.0 kept.

@@ -28,4 +28,4 @@ The middle two were prototypes. Both would change her text where two sentences a
 Six older tests demanded a strike at a stop where an addition or a move would have read the same. Five now stop at an unchanged sentence, and one demands that a skipped sentence stays.
 
 **Cost and limit.** Far fewer stopped revisions have tracked changes, and none has any after a dropped or wholly reworded sentence. "Edit and continue" finishes them.
-If the models write a version of one sentence, repeat the next word for word, and only later repeat the first, a stop in between shows the first as changed. That text is exactly a plain change's, so only a rule that never tracks a change could avoid it.
+If the models write a version of one sentence, repeat the next word for word, and only later repeat the first, a stop in between shows the first as changed. That text is exactly a plain change's, so only a rule that never tracks a change could avoid it. `test_an_addition_in_the_place_of_a_moved_sentence_strikes_nothing` is expected to fail.

@@ -463,7 +463,9 @@ The README's known issues say which are still open.
 - [LEAK-54: WRONG-41's fix uncovered some names](bug-leak-54-clause-subjects.md)
 - [LEAK-55: an approved contract was still called unsent, or not withdrawn](bug-leak-55-approval-outlives-form.md)
 - [LEAK-56: Discard silently ended a matter's Hides](bug-leak-56-discard-ends-hides.md)
+- [LEAK-57: with no matter, another seed ignored a later Hide](bug-leak-57-later-hides.md)
 - [LEAK-58: after a restore, a batch's masked answer went out unmasked](bug-leak-58-long-batch-ids.md)
+- [LEAK-59: a gateway that stopped after saving a Hide withdrew nothing](bug-leak-59-withdrawal-skipped.md)
 - [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)

@@ -67,5 +67,10 @@ async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) 
         assert "Fund" not in await sent(rig, f"{DEED}Fund Quillon{rest}")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-54: nothing tells it from an instruction")
+async def test_a_name_that_reads_just_as_an_instruction_is_hidden_whole(rig: Rig) -> None:
+    assert "Spark" not in await sent(rig, DEED + "Spark Quillon to pay the rent")
+
+
 async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:
     assert await sent(rig, "pay two hundred and fifty thousand dollars (250,000) now") == "pay [Amount 1] now"

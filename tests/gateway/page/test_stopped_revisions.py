@@ -96,6 +96,12 @@ def test_an_unfinished_or_mirrored_addition_strikes_nothing(added: str) -> None:
     assert H in cut_off(f"{A} {H}", f"{A} {added}").accepted()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-62: so far, it is the text of a change")
+def test_an_addition_in_the_place_of_a_moved_sentence_strikes_nothing() -> None:
+    revision = f"{A} {B.replace('pack', 'carry')} {C} {B}"
+    assert B in cut_off(CLAUSE, revision.removesuffix(f" {B}")).accepted()
+
+
 def test_a_change_counts_from_the_end_of_the_next_sentence_that_is_unchanged() -> None:
     new = CLAUSE.replace("thirty", "ten").replace(f"{B} ", f"{B.replace('good', 'best')} Crates are free. ")
     shown = new.index(C) + len(C)

@@ -49,7 +49,7 @@ class Withdrawals:
             due += await self._showing(user, others, terms)
         return due, [failing(due, _HIDDEN)] * bool(due)
 
-    async def after_write(self, due: Sequence[str]) -> None:
+    async def after_write(self, due: list[str]) -> None:
         """One that had got a token by then goes on."""
         parts, damaged = await apart(self._store.history.progress, due)
         for name in *damaged, *(x for part in parts for x in part if part[x].finish_reason == "failed"):
