@@ -13,6 +13,7 @@ Each archive is read back by `pgbackrest verify` as often as backups are taken. 
 
 **Old disks still confirmed commits until their primary had read the archive.** A primary that won without a quorum of proven votes now makes the role read-only before it admits any standby, and lifts that once it has read the place.
 The setting is in the log, so a failover meanwhile inherits it. A new database is exempt. The test is `test_old_disks_confirm_nothing_before_the_archive_has_been_read`.
+A tester then found that a stopped store still answered reads, even of writes that it had never confirmed, since a read-only role may run the barrier. The barrier now fails there.
 Waiting for the place after every election was not built, since each failover would depend on it.
 
 **Cost.** Each archive is read once a day, the off-site one over its link. After a power cut the store waits for that place, and the status says so.

@@ -15,7 +15,7 @@ The election that once took over 40 s was not reproduced.
 After a power cut, a node opens only if it has the log from before a transaction's 65th savepoint, and it keeps a gigabyte.
 The primary now looks after each 64 MB of log. If other programs are amid writes twice running, it takes a checkpoint, and if that meets such a transaction, it ends them all. PostgreSQL 15 does not say which it is.
 
-`test_a_database_opens_though_savepoints_have_outlasted_its_log` now writes the log before it removes it, and no longer only pretends to.
+The test is `test_another_programs_savepoints_are_ended_before_they_outlast_the_log`. This prevents the state and does not cure it, so `test_a_database_opens_though_savepoints_have_outlasted_its_log` still fails.
 
 **Cost.** Those programs lose their open transactions. One that calls itself `enbanc`, or a prepared transaction, is left alone, and this store allows none of the latter.
 

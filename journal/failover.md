@@ -131,7 +131,7 @@ These limits hold in 0.4.0, beside those in the manual.
 
 - Of three nodes, all must vote if a new primary fails while the former one is being rewound.
 - A page or a part of `pg_xact` that goes bad while its node runs is found by the next check, a minute or more later. Reads of its rows get errors meanwhile. Rows that the primary overwrites in that time come back from the archive.
-- While another client of the database has over 64 savepoints that write in one transaction, a new copy does not open. A node that restarts replays its log from before them. If it no longer has that log, after a gigabyte, it cannot vote, and after a power cut the store stays down. enbanc uses no savepoints.
+- While another client of the database has over 64 savepoints that write in one transaction, a new copy does not open. A node that restarts replays its log from before them. If it no longer has that log, after a gigabyte, it cannot vote, and after a power cut the store stays down. enbanc uses no savepoints. Later releases [end such transactions](bug-stop-35-bounded-stop.md).
 - If a page of data has a wrong checksum on the primary, no copy succeeds while the third node is down.
 - A database that 0.2.0 made is checked only once a newer node has become its primary. The three records of transactions are then compared.
 - After most nodes restart at once, all must vote, even though the primary ran throughout. It cannot know that they chose no other meanwhile, nor that their disks are not old.

@@ -190,6 +190,7 @@ async def test_a_standby_that_reconnects_copies_no_bad_block(tmp_path: Path) -> 
         files[0].write_bytes(good[:-BLOCK] + bytes(BLOCK) + files[0].read_bytes()[len(good) :])
         trio.start(standby)
         await trio.healthy()
+        await until(lambda: files[0].read_bytes().startswith(good), 0.2)
         assert "copying the database" not in trio.log(standby).partition("caught up")[2]
 
 

@@ -15,7 +15,8 @@ import pytest
 from enbanc.lab.chaos.machine import Shim
 from enbanc.replica.election.timelines import file_name
 from enbanc.replica.health.status import survey
-from enbanc.store import StoreError, open_store
+from enbanc.store import Store, StoreError, open_store
+from enbanc.store.opening import connect
 from tests.replica.test_archive import command, fill_log
 from tests.replica.test_offsite import restore, restored_until, shipped
 from tests.replica.test_pages import PAGE, overwritten
@@ -306,6 +307,9 @@ async def test_old_disks_confirm_nothing_before_the_archive_has_been_read(tmp_pa
         with pytest.raises(StoreError):
             async with await open_store(trio.address) as store:
                 await store.registry.put("note", b"never shipped")
+        with pytest.raises(StoreError, match="read-only"):
+            async with Store(connect(trio.address)) as store:
+                await store.registry.get("note")
         await shipped(trio.address, lambda state: "writes are stopped until it is read" in state.failure)
 
 

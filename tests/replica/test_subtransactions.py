@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import os
+import re
+import subprocess
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock
 
@@ -10,12 +12,13 @@ import asyncpg
 import pytest
 
 from enbanc.replica.election.timelines import file_name
+from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.savepoints import shut_out
-from enbanc.store.postgres.servers import dial
+from enbanc.store.postgres.servers import LOST, dial
 from tests.replica.load import loaded
 from tests.replica.test_blank_outcomes import administrator, condemned_since, reports, restartpoint
 from tests.replica.test_rejoining import superuser
-from tests.replica.trio import Trio, until
+from tests.replica.trio import Trio
 
 
 def put_a_blank_file_first(log: Path) -> None:
@@ -73,20 +76,17 @@ async def test_the_store_opens_after_a_power_cut_amid_savepoints(trio: Trio, sav
 
 
 @pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=asyncpg.CannotConnectNowError, reason="no complete list is left")
 async def test_a_database_opens_though_savepoints_have_outlasted_its_log(tmp_path: Path) -> None:
     """A node that does not open cannot vote, and a power cut leaves all three so."""
     with Trio(tmp_path) as trio:
         primary, standby, _ = await trio.healthy()
         with contextlib.ExitStack() as stack:
             stack.callback((outsider := await administrator(trio, primary)).terminate)
-            await outsider.execute("SET application_name = other; CREATE TABLE public.marks (n int)")
+            await outsider.execute("CREATE TABLE public.marks (n int)")
             await outsider.execute("BEGIN" + "; SAVEPOINT step; INSERT INTO public.marks VALUES (1)" * 70)
             async with superuser(trio, primary) as admin:
-                for _ in range(64):  # All that a node keeps, unless the transaction is ended first.
-                    if not outsider.is_closed():
-                        end = await admin.fetchval("SELECT (pg_switch_wal() - '0/0')::bigint, txid_current()")
-                        await reports(trio, primary, lambda status, end=end: status.position.lsn >= end)
-                await until(outsider.is_closed)
+                await admin.execute("SELECT pg_switch_wal()")
                 await restartpoint(trio, primary, standby)
                 first = await admin.fetchval("SELECT pg_walfile_name(redo_lsn) FROM pg_control_checkpoint()")
             trio.kill()
@@ -98,6 +98,50 @@ async def test_a_database_opens_though_savepoints_have_outlasted_its_log(tmp_pat
         await trio.logged(standby, "waiting for WAL to become available", since)
         async with superuser(trio, standby):
             pass
+
+
+@pytest.mark.heavy
+async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log(trio: Trio) -> None:
+    """It begins again at once. The log must get a list of transactions from which a node could open."""
+    primary, *_ = await trio.healthy()
+    since, begun = len(trio.log(primary)), asyncio.Event()
+
+    async def persist() -> None:
+        while True:
+            with contextlib.suppress(*LOST), contextlib.ExitStack() as stack:
+                stack.callback((outsider := await administrator(trio, primary)).terminate)
+                steps = "; SAVEPOINT step; INSERT INTO public.steps VALUES (1)" * 70
+                await outsider.execute(f"SET application_name = other; BEGIN{steps}")
+                begun.set()
+                await outsider.execute("SELECT pg_sleep(3600)")
+
+    def lists() -> list[str]:
+        log = trio.folder(primary) / "postgres/pg_wal"
+        files = log / first, max(log.glob(first[:8] + "?" * 16))
+        command = postgres_for(log.parent) / "pg_waldump", "-r", "Standby", *files
+        return re.findall(
+            "RUNNING_XACTS.*", subprocess.run(command, capture_output=True, text=True, check=False).stdout
+        )
+
+    with contextlib.ExitStack() as stack:
+        stack.callback((admin := await administrator(trio, primary)).terminate)
+        await admin.execute("CREATE TABLE public.steps (n int)")
+        stack.callback((task := asyncio.create_task(persist())).cancel)
+        await begun.wait()
+        await admin.execute("SELECT pg_switch_wal(), txid_current()")
+        first = await admin.fetchval("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
+        for _ in range(64):
+            if "transactions were ended" in trio.log(primary)[since:]:
+                break
+            end = await admin.fetchval("SELECT (pg_switch_wal() - '0/0')::bigint, txid_current()")
+            await reports(trio, primary, lambda status, end=end: status.position.lsn >= end)
+        await trio.logged(primary, "transactions were ended", since)
+        found = await asyncio.to_thread(lists)
+        task.cancel()
+        await admin.execute(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'other'"
+        )
+    assert any("subxid ov" not in each for each in found)
 
 
 @pytest.mark.heavy

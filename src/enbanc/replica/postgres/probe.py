@@ -27,7 +27,7 @@ _GARBLED = """SELECT EXISTS (SELECT FROM pg_file_settings
     AND concat(sourcefile, error) LIKE '%postgresql.auto.conf%')"""
 _OUTSIDERS = """SELECT count({}) FROM pg_stat_activity
     WHERE backend_type = 'client backend' AND backend_xid IS NOT NULL AND application_name <> 'enbanc'"""
-_CHECKPOINT_S = 600.0
+_CHECKPOINTS, _CHECKPOINT_S = 20, 600.0
 _CALLERS = """
     SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
         backend_start < now() - '1 s'::interval AS stays
@@ -173,16 +173,25 @@ class Probe:
         return False
 
     async def end_lasting_savepoints(self) -> bool:
-        """Ends other programs' writing transactions, if a checkpoint finds over 64 savepoints in one."""
-        with contextlib.suppress(*LOST, ProgramFailed):
-            await glance(self._connection, "CHECKPOINT", _CHECKPOINT_S)
-            if await self._disk.is_shut_out():
-                await glance(
-                    self._connection, _OUTSIDERS.format("pg_terminate_backend(pid, 5000)"), _CHECKPOINT_S
-                )
+        """Ends other programs' writing transactions until a checkpoint finds over 64 savepoints in none."""
+        ending = None
+        with contextlib.suppress(*LOST, ProgramFailed), contextlib.ExitStack() as stack:
+            for _ in range(_CHECKPOINTS):
                 await glance(self._connection, "CHECKPOINT", _CHECKPOINT_S)
-                return True
-        return False
+                if not await self._disk.is_shut_out():
+                    break
+                if not ending:
+                    stack.callback((ending := asyncio.create_task(self._keep_ending_outsiders())).cancel)
+                await asyncio.sleep(_REPLAY_RETRY_S)
+        return bool(ending)
+
+    async def _keep_ending_outsiders(self) -> None:
+        """One may begin again at once."""
+        with contextlib.suppress(*LOST), contextlib.ExitStack() as stack:
+            stack.callback((usher := await dial(self._node, self._disk.identity, "postgres")).terminate)
+            while True:
+                await glance(usher, _OUTSIDERS.format("pg_terminate_backend(pid)"), _SETTING_S)
+                await asyncio.sleep(0.001)
 
     async def has_outsiders(self) -> bool:
         """Whether another program is amid a transaction that has written."""

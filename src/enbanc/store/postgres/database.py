@@ -15,7 +15,7 @@ from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity.inventory import Loss
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
 from enbanc.store.postgres.pool import Pool
-from enbanc.store.postgres.servers import LOST, Connection, Nodes, distance_s, fetch
+from enbanc.store.postgres.servers import LOST, NODES_SETTING, Connection, Nodes, distance_s, fetch
 
 PATIENCE_S = 15.0
 
@@ -53,10 +53,14 @@ _DIALECT = {
     "indexes": "(SELECT indexname::text AS name FROM pg_indexes WHERE schemaname = 'enbanc')",
     "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",
 }
-_BARRIER = "SELECT txid_current(), pg_logical_emit_message(true, 'enbanc', '')"
+_BARRIER = f"""SELECT txid_current(), pg_logical_emit_message(true, 'enbanc', ''),
+    CASE WHEN current_setting('transaction_read_only') = 'on'
+        AND current_setting('{NODES_SETTING}', true) IS NOT NULL
+    THEN nextval(pg_get_serial_sequence('sessions', 'number')) END"""
 """The smallest write. It commits only once a standby holds everything that came before it.
 
 A standby refuses the first call with a code that says why, and the second only as an internal error.
+A replicated store that is stopped, since its disks may be old, allows both and refuses the third.
 """
 _FROZEN_S = 5.0
 """The server undoes a transaction whose node has been silent so long, so that its locks hold nobody up."""
