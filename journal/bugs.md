@@ -476,6 +476,7 @@ The README's known issues say which are still open.
 - [A frozen store node died with no line in its log (not traced)](bug-stop-new-store-node-dies-silently.md)
 - [STOP-35: a store node outlived SIGTERM (partly open)](bug-stop-35-bounded-stop.md)
 - [STOP-68: a crash beside a dead node stops the store (open)](bug-stop-68-crash-beside-a-dead-node.md)
+- [STOP-72: a program that retried its savepoints at once still kept the store down](bug-stop-72-retried-savepoints.md)
 - [STOP-36: one bad row stopped everybody](bug-stop-36-one-bad-row.md)
 - [STOP-37: back ends that passed the check failed in a worker](bug-stop-37-checked-back-ends.md)
 - [STOP-38: `rosters add` seated a server that was bound to be refused](bug-stop-38-unchecked-offers.md)
