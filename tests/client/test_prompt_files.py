@@ -25,6 +25,10 @@ ROWS = f'id,prompt,matter\r\n1,{FIRST},Loft\r\n2,"{SECOND}",Loft\r\n'
         ("a.csv", f',,\n,Prompts,\n,{FIRST},\n,"{SECOND}",\n'),
         ("a.txt", f'Leases\t\t\r\nid\tprompt\tmatter\r\n1\t{FIRST}\tLoft\r\n2\t"{SECOND}"\tLoft\r\n'),
         ("a.txt", f"Prompts\n{FIRST}\n{SECOND}\n"),
+        ("a.txt", f"| Client name | Prompt |\n|:--| --- |\n| Ada Quill | {FIRST} |\n| Bo | {SECOND} |\n"),
+        ("a.txt", f"~~~~\n{FIRST}\n{SECOND}\n~~~~\n"),
+        ("a.txt", f"Prompts\n{FIRST}\n\n{SECOND}\n"),
+        ("a.csv", f'prompt, id\n{FIRST}, 1\n"{SECOND}", 2\n'),
         ("a.csv", f"```csv\nprompt\n{FIRST}\n{SECOND}\n```\n"),
         ("a.csv", f"Here they are:\r\n\r\n~~~\r\n{ROWS}~~~\r\n\r\n"),
         ("a.csv", f'```\nprompt,id\n{FIRST},1\n"{SECOND}",2\n```,\n'),
@@ -60,6 +64,16 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
         ("a.csv", "```\nprompt\nThe Buyer shall\n```\nAsk Ada Quill for more.\n", "line 4: a Markdown fence"),
         ("a.txt", "For Ada Quill:\n```\nThe Buyer shall\n```\n", "prompt 2 has a Markdown fence"),
         ("a.md", "```csv\nclient,prompt\n\nAda Quill,The Buyer shall\n```\n", "has a header row"),
+        ("a.csv", "id,prompt,matter,notes\n1,Rent is 1,000,Loft,\n", "line 2: more cells"),
+        (
+            "a.csv",
+            "id,prompt,matter,notes\n1,If late, the Buyer shall,Loft\n",
+            "line 2: the prompt may go on",
+        ),
+        ("a.txt", "Prompts\n\nThe Buyer\nshall\n\nThe Seller\nshall\n", "lines or paragraphs"),
+        ("a.txt", "Client name, Prompt\nAda Quill, The Buyer shall\n", "has a header row"),
+        ("a.txt", "| Client | Text |\n|---|---|\n| Ada Quill | The Buyer shall |\n", "has a table"),
+        ("a.md", "For Ada Quill:\n\n```\nThe Buyer shall\n```\n", "text outside a Markdown fence"),
         ("a.txt", "Ada Quill\tThe Buyer shall\n", "has tabs"),
         ("a.md", "| client | prompt |\n| - | - |\n| Ada Quill | The Buyer shall |\n", "has a table"),
         ("a.md", "Write to ada@example.org\nor to the office,\nand\n", "3 prompts, one a line, or 1"),
@@ -96,3 +110,15 @@ def test_a_prompt_may_hold_a_whole_fenced_block(tmp_path: Path) -> None:
     assert [each.text for each in read(tmp_path / "a.txt", f"{text}\n\n{text}", Split.PARAGRAPHS)] == [
         text
     ] * 2
+
+
+def test_tabs_in_a_word_file_may_be_columns_but_a_numbered_list_has_none(tmp_path: Path) -> None:
+    word, path = docx.Document(), tmp_path / "a.docx"
+    word.add_paragraph(FIRST, "List Number")
+    word.save(str(path))
+    assert [each.text for each in read_prompts(path, None, print)] == [f"1. {FIRST}"]
+    word.add_paragraph(f"Ada Quill\t{SECOND}")
+    word.save(str(path))
+    assert read_prompts(path, Split.LINES, print)[1].text == f"Ada Quill {SECOND}"
+    with pytest.raises(Explained, match="has tabs"):
+        read_prompts(path, None, print)

@@ -1,13 +1,12 @@
 """The prompts of a batch, as people keep them: a spreadsheet, a document, or a folder of documents."""
 
-import contextlib
 import re
 from collections.abc import Callable, Collection, Iterator
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.cli.prompt_sheets import FENCE, Header, header_of, rows_under
+from enbanc.cli.prompt_sheets import FENCE, TABLE_RULE, Header, header_of, possible_headers, rows_under
 from enbanc.cli.sheets import SheetError
 from enbanc.client import prompts
 from enbanc.errors import Explained
@@ -81,14 +80,38 @@ def _plain(path: Path, split: Split | None, note: Note) -> list[NamedPrompt]:
     """Excel saves a sheet with tabs as a .txt file."""
     text, is_sheet = prompts.decode(path.read_bytes(), str(path)), path.suffix.lower() in _SHEETS
     if (is_sheet or not split) and (header := header_of(text)):
+        if not is_sheet and len(header.titles) == 1:
+            _require_one_a_line(path, text, header)
         return list(_sheet(path, text, header, note))
     if is_sheet:
         raise PromptFileError(f'{path} has no header row; it needs one with a column "prompt"')
-    if not split and _TAB.search(text):
-        raise _may_have_columns(path, "tabs")
     text = _unfenced(prompts.tidy(text))
+    if not split:
+        _require_no_columns(path, text)
     lines, paragraphs = _parts(text.split("\n")), _parts(_BLANK_LINES.split(text))
     return _numbered(path, lines, paragraphs, split or (Split.LINES if len(paragraphs) == 1 else None))
+
+
+def _require_one_a_line(path: Path, text: str, header: Header) -> None:
+    """A lone title may be the heading of paragraphs whose lines are wrapped."""
+    below = re.sub('"[^"]*"', "quoted", "\n".join(text.splitlines()[header.line :]))
+    if 1 < len(_parts(_BLANK_LINES.split(below))) < len(_parts(below.split("\n"))):
+        raise PromptFileError(
+            f"{path}: the prompts may be lines or paragraphs; delete the heading, and say which with --split"
+        )
+
+
+def _require_no_columns(path: Path, text: str, *, has_table: bool = False) -> None:
+    signs = {
+        "a table": has_table or TABLE_RULE.search(text),
+        "tabs": _TAB.search(text),
+        "a header row": any(len(each.titles) > 1 for each in possible_headers(text)),
+    }
+    for sign in filter(signs.get, signs):
+        raise PromptFileError(
+            f'{path} has {sign}; if one column has the prompts, title it "prompt" and save it as a sheet, '
+            "or else add --split lines or --split paragraphs to send all of it"
+        )
 
 
 def _unfenced(text: str) -> str:
@@ -104,19 +127,14 @@ def _formatted(path: Path, split: Split | None, note: Note) -> list[NamedPrompt]
     from enbanc.documents.document import Remark
 
     text, remarks = read_document(path, own_lines=True)
-    if not split and Remark.TABLE.value in remarks:
-        raise _may_have_columns(path, "a table")
-    with contextlib.suppress(SheetError):  # Headings may look like several headers.
-        if not split and (header := header_of(text)) and len(header.titles) > 1:
-            raise _may_have_columns(path, "a header row")
-    return _numbered(path, _parts(text.split("\n")), _parts(_BLANK_LINES.split(as_seen(path, note))), split)
-
-
-def _may_have_columns(path: Path, sign: str) -> PromptFileError:
-    return PromptFileError(
-        f'{path} has {sign}; if one column has the prompts, title it "prompt" and save it as a sheet, '
-        "or else add --split lines or --split paragraphs to send all of it"
-    )
+    if not split:
+        _require_no_columns(path, text, has_table=Remark.TABLE.value in remarks)
+        if path.suffix.lower() == ".md" and FENCE.search(_unfenced(path.read_text(encoding="utf-8-sig"))):
+            raise PromptFileError(
+                f"{path} has text outside a Markdown fence; delete it, or add --split to send all of it"
+            )
+    lines = _parts(text.replace("\t", " ").split("\n"))
+    return _numbered(path, lines, _parts(_BLANK_LINES.split(as_seen(path, note))), split)
 
 
 def _parts(texts: list[str]) -> list[str]:

@@ -10,11 +10,14 @@ from typing import NamedTuple
 from enbanc.cli.sheets import SheetError
 from enbanc.client import prompts
 
-FENCE = re.compile(r"^[ \t]*(?:`{3,}|~~~)[ \t]*[\w+-]*[ \t]*$", re.MULTILINE)
+FENCE = re.compile(r"^[ \t]*(?:`{3,}|~{3,})[ \t]*[\w+-]*[ \t]*$", re.MULTILINE)
 """A line that opens or closes a block of Markdown, as around a list that was copied from a chat."""
+TABLE_RULE = re.compile(r"^(?=.*\|)(?=.*-)[ \t|:-]+$", re.MULTILINE)
+"""The line under the header of a table of Markdown."""
 
 _ONE_COLUMN = "\x1f"
 _DELIMITERS = _ONE_COLUMN + ",;\t|"
+_IN_PROSE = ",;"
 _COLUMNS = {"prompt": "prompt", "prompts": "prompt", "id": "id", "custom_id": "id", "matter": "matter"}
 _SEPARATOR = re.compile(r"\t|\||;\S|,[^\s\d\"'\u2019\u201d]|\D,\d|,\"\w")
 """One that prose does not have."""
@@ -33,6 +36,8 @@ class Header(NamedTuple):
     line: int
     titles: list[str]
     delimiter: str
+    is_spaced: bool
+    """Whether a space follows its commas or semicolons, as in prose."""
 
     @property
     def columns(self) -> list[str]:
@@ -49,18 +54,22 @@ class Header(NamedTuple):
         return self.fit == (1, False)
 
 
+def possible_headers(text: str) -> Iterator[Header]:
+    """The rows with a title for the prompts, by any delimiter. Some may be sentences."""
+    for delimiter in _DELIMITERS:
+        for line, cells, source in _first_records(text, delimiter):
+            is_spaced = delimiter in _IN_PROSE and f"{delimiter} " in re.sub('"[^"]*"', "", source)
+            if "prompt" in (header := Header(line, cells, delimiter, is_spaced)).columns:
+                yield header
+
+
 def header_of(text: str) -> Header | None:
     """The row that has most of the known titles, among those with one for the prompts."""
     found: dict[tuple[str, ...], Header] = {}
-    for delimiter in _DELIMITERS:
-        for record in _first_records(text, delimiter):
-            header = Header(record.line, record.cells, delimiter)
-            is_prose = f"{delimiter} " in re.sub('"[^"]*"', "", record.source) and " " in "".join(
-                record.cells
-            )
-            if "prompt" in header.columns and (header.fit[0] > 1 or not is_prose):
-                name = tuple(title.lower() for title in header.titles if title)
-                found[name] = min(found.get(name, header), header, key=lambda each: each.line)
+    for header in possible_headers(text):
+        if header.fit[0] > 1 or not (header.is_spaced and " " in "".join(header.titles)):
+            name = tuple(title.lower() for title in header.titles if title)
+            found[name] = min(found.get(name, header), header, key=lambda each: each.line)
     fit = max((each.fit for each in found.values()), default=None)
     if len(best := sorted(each for each in found.values() if each.fit == fit)) > 1:
         raise SheetError(f"lines {best[0].line} and {best[1].line}: either may be the header; delete one")
@@ -71,7 +80,7 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
     """Each row's line, and its cells by their columns' meanings."""
     titled, fence = [at for at, title in enumerate(header.titles) if title], 0
     for line, cells, source in _records(text, header.delimiter, header.line, strict=True):
-        if not any(cells) or cells == header.titles:
+        if not any(cells) or cells == header.titles or TABLE_RULE.fullmatch(source.strip()):
             continue
         if fence:
             raise SheetError(f"line {fence}: a Markdown fence; delete it, and any text that is no prompt")
@@ -83,10 +92,19 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
         if header.may_be_a_heading and sum(map(bool, cells)) > 1:
             raise SheetError(f'line {header.line} may be a heading; call the column of prompts "prompt"')
         is_bare = header.delimiter == _ONE_COLUMN and not source.lstrip().startswith('"')
-        if any(cells[titled[-1] + 1 :]) or (is_bare and _SEPARATOR.search(source.strip())):
+        is_wider = len(cells) > len(header.titles) or any(cells[titled[-1] + 1 :])
+        if is_wider or (is_bare and _SEPARATOR.search(source.strip())):
             fix = "put the prompt in quotes, or give each column a title"
             raise SheetError(f"line {line}: more cells than titles; {fix}")
-        yield line, dict(zip(header.columns, cells, strict=False))
+        row, mark = dict(zip(header.columns, cells, strict=False)), header.delimiter
+        if (
+            mark in _IN_PROSE
+            and not header.is_spaced
+            and row.get("prompt")
+            and f"{row['prompt']}{mark} " in source
+        ):
+            raise SheetError(f'line {line}: the prompt may go on after its "{mark}"; put it in quotes')
+        yield line, row
 
 
 def _first_records(text: str, delimiter: str) -> Iterator[_Record]:

@@ -77,7 +77,9 @@ def finished(text: str, remarks: Collection[Remark] = (), *, own_lines: bool = F
 
 
 def _lined(paragraph: str) -> str:
-    return "\n".join(" ".join(words) for words in map(str.split, paragraph.split("\n")) if words)
+    """A tab between words stays, since it may part columns."""
+    lines = ([" ".join(cell.split()) for cell in line.split("\t")] for line in paragraph.split("\n"))
+    return "\n".join("\t".join(filter(None, cells)) for cells in lines if any(cells))
 
 
 def _joined(paragraph: str) -> str:
