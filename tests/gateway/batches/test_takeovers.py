@@ -282,3 +282,17 @@ async def test_a_line_whose_row_was_given_up_keeps_its_sessions(desk: Desk, addr
     desk = Desk(desk.rig)
     records = await desk.records((await desk.ended(batch)).output_file_id)
     assert [x["session"] for each in records for x in each["response"]["body"]["choices"]] == sessions
+
+
+@pytest.mark.usefixtures("two_wait")
+async def test_a_failed_line_keeps_its_hides_again_though_its_first_holder_was_deleted(
+    desk: Desk, address: str, tmp_path: Path, tokenizer: Tokenizer
+) -> None:
+    batch = await desk.submit([line("a"), line("b"), line("c", n=0, matter="Nest", mask={"hide": ["heron"]})])
+    await desk.open_sessions(2)
+    await backups.back_up(address, tmp_path / "backup")
+    await desk.api.files.delete((await desk.ended(batch)).error_file_id)
+    await backups.restore(tmp_path / "backup", str(tmp_path / "new.db"), removals=address)
+    async with rig_on(tmp_path / "new.db", tokenizer) as rig:
+        counts = (await Desk(rig, Client(rig.http, rig.url, desk.user.key)).ended(batch)).request_counts
+        assert (counts.completed, counts.failed) == (2, 1)

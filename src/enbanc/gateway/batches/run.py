@@ -253,11 +253,10 @@ class Run:
             attempts[batch_ids.place_of(name)].append(batch_ids.attempt_of(name))
         saved = Counter[int]()
         for line in wave:
-            if not line.result.failure:
-                its = attempts[line.result.place]
-                attempt = max(its, default="") or batch_ids.new_attempt()
-                line.result = replace(line.result, attempt=attempt, bare=its.count(""))
-                saved[line.result.place] = len(its)
+            its = [] if line.result.failure else attempts[line.result.place]
+            attempt = max(its, default="") or batch_ids.new_attempt()
+            line.result = replace(line.result, attempt=attempt, bare=its.count(""))
+            saved[line.result.place] = len(its)
         return saved
 
     async def _start(self, user: User, wave: list[Line], saved: Counter[int], turn: _Turn) -> list[Line]:

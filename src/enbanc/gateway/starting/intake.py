@@ -144,7 +144,7 @@ class Intake:
         user, line, context = asker.user, asker.line, await self._drafts.context(asker.user, request)
         assert line and context
         new = holder(user.id, (await self._catalog.current()).id, request.matter.strip())
-        create = partial(self._store.sessions.create, new, session_id=HOLDER + line.stem(0))
+        create = partial(self._store.sessions.create, new, session_id=HOLDER + line.session(0))
         while True:
             change = await asyncio.to_thread(context.hiding)
             due, failing = await self.withdrawals.before_hide(context)
