@@ -428,6 +428,7 @@ The README's known issues say which are still open.
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
+- [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)
 - [LEAK-22: undelete and repair forgot a later Hide](bug-leak-22-hides-across-histories.md)
 - [LEAK-23: a restore forgot later Hides](bug-leak-23-forgotten-hides.md)
 - [LEAK-24: LongRoPE's cache was shared between users](bug-leak-24-longrope-cache.md)
@@ -510,6 +511,7 @@ The README's known issues say which are still open.
 - [STOP-66: bulk work kept a firm's room while a lawyer awaited it](bug-stop-66-bulk-keeps-room.md)
 - [STOP-67: one user's masked batches all but stopped everybody else's](bug-stop-67-masked-batches.md)
 - [STOP-69: sessions that awaited room held the gate's places](bug-stop-69-room-waiters.md)
+- [STOP-71: a restored batch stood at a failed line that had a Hide](bug-stop-71-deleted-holder.md)
 - [OTHER-24: the status missed a cut between the standbys](bug-other-24-cut-links.md)
 - [OTHER-25: the recommended versions gave no archive](bug-other-25-versions.md)
 - [OTHER-26: a restore from sound sources gave a damaged store](bug-other-26-lowered-revision.md)
