@@ -102,6 +102,10 @@ def test_an_addition_in_the_place_of_a_moved_sentence_strikes_nothing() -> None:
     assert B in cut_off(CLAUSE, revision.removesuffix(f" {B}")).accepted()
 
 
+def test_a_sentence_that_comes_back_after_it_seemed_changed_is_kept() -> None:
+    assert cut_off(CLAUSE, f"{A} {B.replace('pack', 'carry')} {C} {B} The Buyer").accepted() == CLAUSE
+
+
 def test_a_change_counts_from_the_end_of_the_next_sentence_that_is_unchanged() -> None:
     new = CLAUSE.replace("thirty", "ten").replace(f"{B} ", f"{B.replace('good', 'best')} Crates are free. ")
     shown = new.index(C) + len(C)

@@ -31,14 +31,19 @@ def settled(old: Sequence[str], new: Sequence[str]) -> tuple[int, int]:
     traits = [_traits(old[each.start : each.stop]) for each in earlier]
     sight = 1 + _MOST_STEPS // (1 + len(new))
     places, done, written = (0, 0), 0, set[int]()
+    repeated, before = set[int](), dict[int, tuple[int, int]]()
     for start, end in itertools.pairwise(_bounds(new)) if earlier else ():
         own, near = _traits(new[start:end]), range(max(0, done - sight), min(done + sight, len(earlier)))
         # Of sentences that are equally like it, it stands for the first that has no version yet.
         best = max(near, key=lambda at: (_likeness(own, traits[at]), at >= done, at not in written))
+        if own == traits[best] and best not in repeated:
+            repeated.add(best)
+            places = min(places, before.get(best, places))  # What passed for its version was an addition.
         if best < done or _likeness(own, traits[best]) < _ALIKE:
             continue
         written.add(best)
         if own == traits[best] and written == set(range(done, best + 1)):
+            before |= dict.fromkeys(written, places)
             places, done, written = (earlier[best].stop, end), best + 1, set()
     return places
 
