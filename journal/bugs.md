@@ -425,6 +425,7 @@ The README's known issues say which are still open.
 - [WRONG-60: states left for a twin before their probe](bug-wrong-60-idle-parcels.md)
 - [WRONG-61: a retrial clears a process that is wrong only in batches](bug-wrong-61-retrials.md)
 - [WRONG-65: adapters whose scores follow the processor were seated](bug-wrong-65-unportable-adapters.md)
+- [WRONG-70: a twin kept the states of a server that failed its probes](bug-wrong-70-states-of-an-unsound-twin.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)

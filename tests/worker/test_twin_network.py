@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,9 +13,12 @@ from enbanc.lab.ports import Ports
 from enbanc.tuning import Tuning
 from enbanc.wire.identity.credentials import Role
 from enbanc.wire.link import Frozen, Linked
+from enbanc.worker import node
+from enbanc.worker.holdings import Holdings
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.network import Twins
 from tests.coordinator.court import Court, until
+from tests.worker.test_watched import Failing
 
 
 @dataclass
@@ -68,6 +72,36 @@ async def test_twins_link_and_tell_the_coordinators_who_comes_and_goes(firm: Fir
     await until(lambda: [linked(each) for each in servers[:2]] == [{1}, {0}])
     firm.start(2)
     await until(lambda: linked(servers[0]) == {1, 2})
+
+
+@pytest.mark.parametrize("word", ["heard", "lost"])
+async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
+    firm: Firm, monkeypatch, word
+) -> None:
+    monkeypatch.setattr(node, "_PROBE_S", 0.05)
+    monkeypatch.setattr(node.Caches, "forget_sessions", forget := Mock())
+    credentials = firm.court.issue(Role.FIRM, "a")
+
+    def serve(number: int, model: Failing) -> node.Worker:
+        settings = {"identity": "", "models": ["m"], "coordinators": [firm.court.address]}
+        config = WorkerConfig(firm="a", server=number, twins=firm.addresses[:2], **settings)
+        worker = node.Worker(config, credentials, Holdings({"m": model}, 1))
+        firm.running.append(Running(worker.twins, asyncio.create_task(worker.run(asyncio.Event()))))
+        return worker
+
+    faulty, sound = serve(0, model := Failing()), serve(1, Failing())
+    sound.scorer.exchange.taken = 1
+    await until(lambda: faulty.scorer.exchange.linked and sound.scorer.exchange.linked)
+    if word == "lost":
+        faulty.twins.outgoing[1].send = lambda _: None
+    assert not forget.called
+    model.wrong = True
+    await until(firm.running[0].task.done)
+    if word == "heard":
+        await until(lambda: forget.called)
+    restarted = serve(0, Failing())
+    await until(lambda: restarted.scorer.exchange.linked)
+    assert forget.call_count == 1
 
 
 async def test_a_pass_that_never_ends_is_reported(firm: Firm) -> None:

@@ -44,6 +44,8 @@ class Greeting(msgspec.Struct, tag=1):
     server: Twin
     ticket: bytes = b""
     """From the server that dialled: random bytes that its pipes will show."""
+    lapse: int = 0
+    """The last of its processes that failed its probes, in case that one's `Beat` was lost."""
 
 
 class Wants(msgspec.Struct, array_like=True, gc=False):
@@ -82,6 +84,8 @@ class Beat(msgspec.Struct, tag=2, omit_defaults=True):
     """For each further parcel that the server has finished with, how long ago it arrived."""
     wants: list[Wants] = []
     parcels: list[Parcel] = []
+    lapse: int = 0
+    """This process, if it has failed its probes. No state that came from it may be used any more."""
 
 
 def records(data: bytes, kind: np.dtype[np.void]) -> Records:

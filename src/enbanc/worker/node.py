@@ -140,6 +140,7 @@ class Worker:
         self.twins = Twins(
             config, self.scorer.exchange, self._tell, self.asked.set, lambda: bool(self.scorer.homes)
         )
+        self.twins.on_lapse = self.caches.forget_sessions
         self._pacer = Pacer(config, holdings.prove)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = ServerReport()
@@ -159,8 +160,19 @@ class Worker:
         await timing
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
+            twins = group.create_task(self.twins.run(self.credentials))
+            try:
+                await self._serve(stop)
+            except* Unsound:
+                await self.twins.disown(self.dialler.process, self.credentials.folder)
+                raise
+            twins.cancel()
+        return not stop.is_set()
+
+    async def _serve(self, stop: asyncio.Event) -> None:
+        async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
-            jobs += [self._follow_settings(), self._leases(), self.twins.run(self.credentials)]
+            jobs += [self._follow_settings(), self._leases()]
             jobs += [self.dialler.run(lambda: Uplink(self)), Watch(self, self._report).run(), self._probes()]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
@@ -170,7 +182,6 @@ class Worker:
                 await self._drain()
             for task in *tasks, *ends:
                 task.cancel()
-        return not stop.is_set()
 
     async def _time_least_pass(self) -> None:
         """A busy server sees no short pass. With a long one as its shortest, drafts would look free."""

@@ -8,18 +8,21 @@ misses that is reported as frozen.
 """
 
 import asyncio
+import contextlib
 import math
 import secrets
 import socket
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 import structlog
 
 from enbanc.config import WorkerConfig
+from enbanc.files import write_private
 from enbanc.forest.errors import ProtocolError
 from enbanc.sockets import accept, open_listeners
 from enbanc.tuning import Tuning
@@ -43,6 +46,7 @@ _FALSE_S = 0.1
 """An alarm counts as false if the twin is heard within this time of it."""
 _RETRY_S = 2.0
 _ADMIT_S = 10.0
+_LAST_WORD_S = 2.0
 _log = structlog.get_logger()
 
 
@@ -74,6 +78,11 @@ class Twins:
         self._passing = False
         self.unproven = False
         """Whether work between passes may have packed a parcel, and its probe has yet to end."""
+        self.on_lapse: Callable[[], None] = lambda: None
+        """Called once for each process of a twin that has failed its probes."""
+        self.lapse = 0
+        """As in our `Greeting`."""
+        self._lapses = {0}
 
     def trust(self, firms_root: bytes) -> None:
         """The root that signs firms' certificates, which only coordinators have at first."""
@@ -84,6 +93,8 @@ class Twins:
         config = self.config
         if not config.twins:
             return
+        with contextlib.suppress(OSError, ValueError):
+            self.lapse = int(self._lapse_file(credentials.folder).read_bytes())
         guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
         listeners = await self._listen()
         try:
@@ -97,6 +108,27 @@ class Twins:
                 listener.close()
             for channel in list(self.incoming.values()):
                 channel.close("shutting down")
+
+    async def disown(self, process: int, folder: Path) -> None:
+        """Tell the twins that this process has failed its probes. Each hangs up once it has heard."""
+        self.lapse, lines = process, list(self.outgoing.values())
+        for line in lines:
+            line.send(Beat(lapse=process))
+        if self.config.twins:
+            with contextlib.suppress(OSError):
+                write_private(self._lapse_file(folder), b"%d" % process)
+        if lines:
+            await asyncio.wait([line.ended for line in lines], timeout=_LAST_WORD_S)
+
+    def hear_lapse(self, process: int) -> None:
+        if process not in self._lapses:
+            self._lapses.add(process)
+            if self._exchange.taken:
+                _log.warning("a twin has failed its probes, so all texts are read again")
+                self.on_lapse()
+
+    def _lapse_file(self, folder: Path) -> Path:
+        return folder / f"lapse-{self.config.server}"
 
     def faults(self) -> dict[int, LinkFault]:
         """By twin. One that is itself down or frozen shows here too, and only coordinators can tell that."""
@@ -242,7 +274,7 @@ class _Outgoing(_Line):
 
     def on_open(self) -> None:
         if self.is_of_firm():
-            self.send(Greeting(self._twins.config.server, self._ticket))
+            self.send(Greeting(self._twins.config.server, self._ticket, self._twins.lapse))
 
     def on_message(self, message: Greeting | Beat) -> None:
         if message != Greeting(self._number):
@@ -273,6 +305,9 @@ class _Incoming(_Line):
     def on_message(self, message: Greeting | Beat) -> None:
         twins, config = self._twins, self._twins.config
         match message:
+            case Beat(lapse=lapse) if lapse and self._number is not None:
+                twins.hear_lapse(lapse)
+                self.close("it has failed its probes")  # which drops the parcels that still wait
             case Beat(next_s) if self._number is not None and self._inflow:
                 twins.false_alarms += self.heard_at - self._missed_at < _FALSE_S
                 self._missed_at = -math.inf
@@ -283,6 +318,7 @@ class _Incoming(_Line):
                 elif self._alarm:
                     self._alarm.cancel()
             case Greeting(number) if self._number is None and config.server != number < len(config.twins):
+                twins.hear_lapse(message.lapse)
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
                 self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
