@@ -20,7 +20,7 @@ An append takes 47 µs of the writer's time, where it took 24 (one run each, on 
 **Still open.**
 
 - PostgreSQL relies on its checksums of pages, which your own server may lack. A generated column would bless the damage at the row's next update. A trigger was not tried.
-- Timings, usage that is not yet summed, and the lists of expiries, undeletions and erasures have no checksum.
+- Timings, usage that is not yet summed, and the lists of expiries, undeletions and erasures have no checksum. Nor have a session's references to its Hides and chunks. A changed reference to Hides is named as a loss, which no repair mends.
 - A row that a read passes over for its changed column, such as a key that now seems expired, shows only in the next check.
 
 **Checksums of SQLite's pages** were tried, with APSW's `cksumvfs`. One bit then takes every row of its page. And after one write by an ordinary SQLite, such as 0.4.0's, the file could no longer be read.

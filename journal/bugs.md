@@ -430,6 +430,7 @@ The README's known issues say which are still open.
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)
+- [WRONG-69: a repair put back outdated results of a batch](bug-wrong-69-outdated-results.md)
 - [LEAK-22: undelete and repair forgot a later Hide](bug-leak-22-hides-across-histories.md)
 - [LEAK-23: a restore forgot later Hides](bug-leak-23-forgotten-hides.md)
 - [LEAK-24: LongRoPE's cache was shared between users](bug-leak-24-longrope-cache.md)

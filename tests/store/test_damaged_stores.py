@@ -19,8 +19,9 @@ from enbanc.store.integrity import repair
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
+from enbanc.store.tables.batches import LineResult
 from enbanc.store.tables.standing import Cap, ServerId, Standings
-from tests.store.furnished import FILE, LINE, REFUSED, answers, begin_batch, finish_batch, furnish
+from tests.store.furnished import BATCH, FILE, LINE, REFUSED, answers, begin_batch, finish_batch, furnish
 from tests.store.harm import lose
 from tests.store.samples import ROSTER, accepts, append, create, roster, tokens
 from tests.store.server import Server
@@ -325,3 +326,18 @@ async def test_a_precedent_that_is_lost_with_its_entry_is_missed(store: Store, a
     for table in "precedents", "inventory":
         await lose(store, address, table, "id = $1", name)
     assert await repair.check(address)
+
+
+async def test_a_repair_puts_back_no_outdated_result(store: Store, address: str, tmp_path: Path) -> None:
+    await begin_batch(store)
+    started, ended = LineResult(1, 1, "one", open=True), LineResult(1, 1, "one", size=9)
+    await store.batches.record(BATCH, [started])
+    await backups.back_up(address, tmp_path / "while it ran")
+    await store.batches.conclude(BATCH, [(started, ended)])
+    await backups.back_up(address, tmp_path / "later")
+    await lose(store, address, "batch_results")
+    assert [x.kind for x in (await repair.merge(address, tmp_path / "while it ran")).missing] == [
+        "batch_results"
+    ]
+    assert await repair.merge(address, tmp_path / "later") == (1, [])
+    assert [page async for page in store.batches.results(BATCH)] == [[ended]]

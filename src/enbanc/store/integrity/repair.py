@@ -149,6 +149,8 @@ async def merge_from(database: Database, copy: Reader | None, left: Sequence[Los
             if left and loss.kind == "live" and loss not in left:
                 continue
             with contextlib.suppress(Damaged):  # in the copy, or in a page that must be written
+                if loss.kind == "batch_results" and copy and await _is_outdated(database, copy, loss.id):
+                    continue
                 await values.clear(database, copy, loss)
                 await _mend(database, copy, loss)
         missing = await checking.losses(database)
@@ -204,6 +206,15 @@ async def _installation(database: Reader) -> bytes | None:
         INSTALLATION,
     )
     return rows[0][0] if rows else None
+
+
+async def _is_outdated(database: Reader, copy: Reader, result: str) -> bool:
+    """Whether the copy has this line as it was before its end, or in another attempt."""
+    this = same("id", "$1")
+    listed = f"SELECT choices_sum FROM inventory WHERE {this} AND kind = 'batch_results'"
+    ours = await database.read(listed, result)
+    theirs = await copy.read(f"SELECT sha256(content) FROM batch_results WHERE {this}", result)
+    return any(last not in (None, copied) for (last,) in ours for (copied,) in theirs)
 
 
 async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:

@@ -123,7 +123,8 @@ class Scopes:
 
     async def of(self, sessions: Collection[str]) -> dict[str, list[str]]:
         """The scopes of each that exists, nearest first."""
-        sql = f"SELECT s.id, scopes FROM {{batch}} CROSS JOIN sessions AS s WHERE {same('s.id', 'batch.id')}"
+        sql = f"""SELECT s.id, {checked("sessions", "scopes", "s")}
+                  FROM {{batch}} CROSS JOIN sessions AS s WHERE {same("s.id", "batch.id")}"""
         rows = await self._database.read(sql, batch=_ids(sessions)) if sessions else ()
         return {session: scopes.split(",") if scopes else [] for session, scopes in rows}
 
