@@ -3,6 +3,7 @@
 import pytest
 from playwright.async_api import Page, expect
 
+from tests.gateway.masking.test_verbs import DEED
 from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, press, sign_in
 from tests.gateway.page.conftest import page  # noqa: F401
 from tests.gateway.rig import Rig
@@ -25,6 +26,15 @@ async def test_she_is_told_of_a_term_that_hides_nothing(page: Page, rig: Rig) ->
     await page.get_by_label("Another name or phrase to hide").fill("Kestrel")
     await press(page, "Start drafting")
     await expect(page.locator("#draft-problem")).to_contain_text("Nothing was hidden for “Kestrel”")
+
+
+async def test_an_instruction_keeps_its_verb_and_subject_but_no_figure(page: Page, rig: Rig) -> None:  # noqa: F811
+    await sign_in(page, rig.url, rig.user.key)
+    await page.locator("[name=precedent]").fill(DEED)
+    words = "Draft Marlowe's duties. Draft a Most Favoured Nation clause. Pay two hundred dollars (200) now"
+    await page.get_by_label("Opening words").fill(words)
+    right = "Draft [Party 2-2]'s duties. Draft a Most Favoured Nation clause. Pay [Amount 1] now"
+    await expect(page.locator("#outgoing")).to_contain_text(right)
 
 
 async def test_a_chip_with_a_verb_in_it_releases_only_the_verb(page: Page, rig: Rig) -> None:  # noqa: F811

@@ -192,8 +192,10 @@ export class Draft {
       const withdrawn = session.error?.includes(HIDDEN_SINCE);
       if (withdrawn) body.mask ??= true;
       const now = body.mask && (await preview(this.#api, body));
-      if (withdrawn && read === masking) return signal.aborted || this.#showChange(now, WITHDRAWN);
-      if (now && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
+      const isNew = (term) => !masking?.terms.hide.includes(term) && !now.unmatched.includes(term);
+      const unheeded = withdrawn && read === masking && !now.terms.hide.some(isNew);
+      if (unheeded) return signal.aborted || this.#showChange(now, WITHDRAWN);
+      if (read && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       if (signal.aborted || this.#deleting === signal) return;
       await this.#await(start(this.#api, formSlot("again", id), { body, read: now, count }), signal);
       await stop(this.#api, session, signal, this.#problem); // Not before, since the start may be refused.
