@@ -192,8 +192,8 @@ export class Draft {
       const withdrawn = session.error?.includes(HIDDEN_SINCE);
       if (withdrawn) body.mask ??= true;
       const now = body.mask && (await preview(this.#api, body));
-      const isNew = (term) => !masking?.terms.hide.includes(term) && !now.unmatched.includes(term);
-      const unheeded = withdrawn && read === masking && !now.terms.hide.some(isNew);
+      const isNewHide = ({ placeholder, text }) => placeholder.includes("Name") && !masking?.masks.some((old) => old.text === text);
+      const unheeded = withdrawn && read === masking && !now.masks.some(isNewHide);
       if (unheeded) return signal.aborted || this.#showChange(now, WITHDRAWN);
       if (read && outgoing(now) !== outgoing(read)) return signal.aborted || this.#showChange(now);
       if (signal.aborted || this.#deleting === signal) return;
