@@ -152,3 +152,19 @@ async def test_only_its_user_finds_a_prefill_by_its_key(office: Office) -> None:
     assert (await office.user.get("/v1/prefills", key="once"))["id"] == made["id"]
     await office.user.get("/v1/prefills", 404)
     await (await office.rig.client("Grace")).get("/v1/prefills", 404, key="once")
+
+
+@pytest.mark.parametrize("way", ["unmasked step", "step in a matter", "root in a matter", "second source"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-61: its family has another stem")
+async def test_a_later_hide_binds_across_any_step(office: Office, way: str) -> None:
+    create = office.user.create
+    source = root = await create(ELK, matter="Sale" * (way == "root in a matter"))
+    links = {"parent": root}
+    if way == "root in a matter":
+        source = await create(ELK, parent=root, mask=True)
+    elif way == "second source":
+        links = {"parent": await create(ELK), "mask_like": root}
+    else:
+        links["parent"] = await create(ELK, parent=root, matter="Sale" * (way == "step in a matter"))
+    await create(ELK, mask=HIDE, **links)
+    assert "elk" not in await office.sent(ELK, parent=source, mask=True)

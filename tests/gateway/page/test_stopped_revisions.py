@@ -168,3 +168,16 @@ async def test_copy_export_and_a_further_revision_have_the_same_clause(
     assert await page.evaluate("navigator.clipboard.readText()") == clause
     await button(page, "Revise this clause").click()
     await expect(page.locator("[name=precedent]")).to_have_value(clause)
+
+
+@pytest.mark.parametrize(
+    ("old", "written", "words"),
+    [
+        (CLAUSE, f"{A} {B[:-1]}, and t{G[1:]} {C}", G[1:]),
+        (f"{A} {B} {C} No refunds. {H}", f"{A} No refunds. {B} {C}", "No refunds."),
+        (f"{A} No refunds. {B} {C} {H}", f"{A} {B} {C}", "No refunds."),
+    ],
+    ids=["joined to an earlier one", "short and moved up", "short and moved down"],
+)
+def test_a_sentence_that_moves_within_another_is_there_once(old: str, written: str, words: str) -> None:
+    assert cut_off(old, written).accepted().count(words) == 1

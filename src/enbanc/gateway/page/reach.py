@@ -5,12 +5,14 @@ So a revision counts up to a sentence that it repeats word for word, once each e
 """
 
 import itertools
+import re
 from collections import Counter
 from collections.abc import Sequence
 
 _ENDS = frozenset(".;:?!\u3002\uff1b")
 _SHORTEST = 4
-"""Words and marks in a sentence. Fewer are a number or a heading, and count with what follows."""
+"""Words and marks in a sentence. Fewer confirm no change, and a mere number counts with what follows."""
+_WORD = re.compile(r"[^\W\d]{2}")
 _ALIKE = 0.5
 _MOST_STEPS = 1_000_000
 
@@ -20,7 +22,8 @@ def _bounds(words: Sequence[str]) -> list[int]:
     bounds = [0]
     for end, (word, following) in enumerate(itertools.pairwise([*words, " "]), 1):
         is_stop = word.strip() in _ENDS and (following[0].isspace() or not word.isascii())
-        if (is_stop or "\n" in following) and end - bounds[-1] >= _SHORTEST:
+        is_long = end - bounds[-1] >= _SHORTEST
+        if (is_stop or "\n" in following) and (is_long or any(map(_WORD.search, words[bounds[-1] : end]))):
             bounds.append(end)
     return bounds
 
@@ -31,7 +34,7 @@ def settled(old: Sequence[str], new: Sequence[str]) -> tuple[int, int]:
     traits = [_traits(old[each.start : each.stop]) for each in earlier]
     sight = 1 + _MOST_STEPS // (1 + len(new))
     places, done, written = (0, 0), 0, set[int]()
-    repeated, before = set[int](), dict[int, tuple[int, int]]()
+    repeated, before, joined = set[int](), dict[int, tuple[int, int]](), 0
     for start, end in itertools.pairwise(_bounds(new)) if earlier else ():
         own, near = _traits(new[start:end]), range(max(0, done - sight), min(done + sight, len(earlier)))
         # Of sentences that are equally like it, it stands for the first that has no version yet.
@@ -39,10 +42,15 @@ def settled(old: Sequence[str], new: Sequence[str]) -> tuple[int, int]:
         if own == traits[best] and best not in repeated:
             repeated.add(best)
             places = min(places, before.get(best, places))  # What passed for its version was an addition.
-        if best < done or _likeness(own, traits[best]) < _ALIKE:
+        is_version = _likeness(own, traits[best]) >= _ALIKE
+        if added := own - traits[best] if is_version else own:  # It may have taken in a later sentence.
+            held = (at for at in near if (traits[at] & added).total() > _ALIKE * traits[at].total())
+            joined = max(joined, *held, 0)
+        if best < done or not is_version:
             continue
         written.add(best)
-        if own == traits[best] and written == set(range(done, best + 1)):
+        confirms = own == traits[best] and end - start >= _SHORTEST and best >= joined
+        if confirms and written == set(range(done, best + 1)):
             before |= dict.fromkeys(written, places)
             places, done, written = (earlier[best].stop, end), best + 1, set()
     return places
