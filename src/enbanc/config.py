@@ -128,7 +128,12 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
         str | None, _help('An HTTP proxy\'s URL, or "direct". By default HTTPS_PROXY decides.', extra=_PROXY)
     ] = None
     max_entries: Annotated[
-        int, _help("The most distinct tokens to disclose for one session and position.", ge=1, lt=2**31)
+        int,
+        _help(
+            "The most distinct tokens to disclose for one session and position. A restart can add a quarter.",
+            ge=1,
+            lt=2**31,
+        ),
     ] = DEFAULT_MAX_ENTRIES
     audits: Annotated[bool, _help("Whether to answer audits: true or false.")] = True
     evaluations: Annotated[Stance, _help("Its part in evaluations: never, blended or compared.")] = "blended"

@@ -127,7 +127,10 @@ def restore(
         str | None, typer.Option(help="The old store, or its newest backup of either kind.")
     ] = None,
     revive_deleted: Annotated[
-        bool, typer.Option("--revive-deleted", help="Go on without --removals, and revoke every key.")
+        bool,
+        typer.Option(
+            "--revive-deleted", help="Go on without --removals. It revokes every key, and masks every firm."
+        ),
     ] = False,
 ) -> None:
     """Restore a backup or an archive into an empty store."""

@@ -68,7 +68,12 @@ class StoreConfig(Config, frozen=True, kw_only=True):
         bool, Meta(description="Look for damaged pages. Turn it off only to rescue data from such disks.")
     ] = True
     archive_days: Annotated[
-        float, Meta(description="Days of history to keep, and so of text that was deleted.", ge=0.01)
+        float,
+        Meta(
+            description="Days of history to keep. Deleted text stays up to a third longer, "
+            "and more while archives fail.",
+            ge=0.01,
+        ),
     ] = 3.0
     archive_gb: Annotated[
         Annotated[float, Meta(ge=0.1)] | None,
