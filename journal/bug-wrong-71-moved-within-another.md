@@ -11,3 +11,4 @@
 **Test.** `test_a_sentence_that_moves_within_another_is_there_once`.
 
 **Cost and limit.** A reworded heading now holds back the changes after it. A phrase that moves, and is under half of its sentence, still passes for a change.
+The finder's script now counts each sentence once in Copy. It still counts two in the Word file, since it includes the warning that quotes what was left out.

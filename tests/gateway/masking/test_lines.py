@@ -7,10 +7,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.masking.withdrawing import Withdrawals
 from enbanc.gateway.reading import retention
 from tests.gateway.batches.desk import line
 from tests.gateway.masking.office import Office, office_on
+from tests.gateway.page.test_instructions import serve_chat
 from tests.store.test_terms import is_all_erased
 
 NAME, ELK, HIDE = "Quillon Widgets Ltd", "The elk deal", {"hide": ["elk"]}
@@ -168,3 +170,38 @@ async def test_a_later_hide_binds_across_any_step(office: Office, way: str) -> N
         links["parent"] = await create(ELK, parent=root, matter="Sale" * (way == "step in a matter"))
     await create(ELK, mask=HIDE, **links)
     assert "elk" not in await office.sent(ELK, parent=source, mask=True)
+
+
+async def test_cancelling_a_response_withdraws_the_prefill_of_its_text(
+    office: Office, tmp_path: Path
+) -> None:
+    await serve_chat(office.rig, tmp_path)
+    body = {"messages": [{"role": "user", "content": ELK}]}
+    prefill = (await office.user.call("POST", "/v1/prefills", 201, json=body))["id"]
+    await office.user.call("POST", f"/v1/responses/{await office.respond(ELK)}/cancel")
+    assert await office.failed(prefill) == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-63: its write does not check its kin")
+async def test_a_request_under_way_heeds_a_hide_in_a_branch(
+    office: Office, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    root = await office.user.create(NAME, mask=True)
+    branch = await office.user.create(NAME, parent=root, mask={"release": [NAME]})
+    detect = Masker.detect
+
+    async def meanwhile(*given: Any, **named: Any) -> Any:
+        monkeypatch.setattr(Masker, "detect", detect)
+        await office.user.create(NAME, parent=branch, mask=HIDE)
+        return await detect(*given, **named)
+
+    monkeypatch.setattr(Masker, "detect", meanwhile)
+    assert "elk" not in await office.sent(ELK, parent=root)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-62: their first 1,000 characters differ")
+async def test_stopping_a_session_withdraws_a_short_prefill_with_other_last_words(office: Office) -> None:
+    prefill = await office.prefill(f"{ELK}\n\nShorten it")
+    draft = await office.user.create(f"{ELK}\n\nSoften it")
+    await office.user.call("POST", f"/v1/sessions/{draft}/cancel")
+    assert await office.failed(prefill) == [True]

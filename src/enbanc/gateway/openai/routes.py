@@ -80,8 +80,9 @@ async def retrieve(request: web.Request) -> web.StreamResponse:
 
 @routes.post(f"{_RESPONSE}/cancel")
 async def cancel(request: web.Request) -> web.Response:
-    user = await caller(request)
-    await request.app[GATEWAY].sessions.cancel(user, request.match_info["id"])
+    gateway, user = request.app[GATEWAY], await caller(request)
+    await gateway.sessions.cancel(user, request.match_info["id"])
+    await gateway.intake.withdrawals.after_stop(await gateway.sessions.get(user, request.match_info["id"]))
     return await _as_stored(request, user)
 
 
