@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass, field
 
 import aiohttp
+import pytest
 
 from tests.firms.installation import Installation
 from tests.promises.witness import Json, Transcript, Witness, request, until
@@ -75,7 +76,8 @@ class Lawyers:
             with self._outage():
                 if draft is None or draft.done:
                     status, session = await witness.call("POST", "/v1/sessions", json=body)
-                    assert status in (201, 503), session
+                    if status not in (201, 503):
+                        pytest.fail(f"{status}: {session}")
                     assert status == 201 or session["error"]["code"] not in ("draining", "isolated"), session
                     if status == 201:
                         self._drafts.append(draft := _Timed(body, session["id"], times=self._times[number]))
