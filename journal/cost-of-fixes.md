@@ -11,3 +11,16 @@ In a run with a star, the processors waited over 100 s in all for their host.
 | 51bb8d78 | 16.56\*, 19.14, 19.92 | 18.90\*, 21.69, 22.63 | 1.23, 1.19, 1.19 s | 1.03, 1.10, 1.08 s | 3,974, 4,125, 4,086 s |
 
 No session queued, and none of those compared differed from the reference.
+
+    ./run bench overload --conditions large-models --capacity 14 --seed 1 --compare 3
+
+| Load, in capacities | Commit | Tokens/s in all | Slowest 1% after the first token |
+| --- | --- | --- | --- |
+| 1.5 | 988ffa1c | 8,212, 8,203, 8,290 | 11.2, 11.7, 10.9 |
+| | fc19c493 | 8,164, 8,344, 8,400 | 11.9, 11.8, 11.9 |
+| 3 | 988ffa1c | 9,354, 9,309, 9,404 | 11.5, 11.7, 11.7 |
+| | fc19c493 | 8,816, 8,917, 9,115 | 12.3, 11.9, 12.0 |
+| 10 | 988ffa1c | 7,640, 7,078, 7,284 | 11.6, 11.5, 10.7 |
+| | fc19c493 | 6,773, 7,013, 7,284 | 10.8, 11.9, 11.5 |
+
+Those under way are protected as before, and a full cluster writes about 4% less.
