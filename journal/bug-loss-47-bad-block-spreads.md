@@ -11,6 +11,7 @@ The copy goes back only if `pg_waldump` cannot read the file without it, and can
 
 **Tests.** `test_a_standby_with_a_bad_block_that_it_has_replayed_does_not_win` and `test_a_standby_that_reconnects_copies_no_bad_block`.
 The copy also mends a standby's own bad block, so the tests that need one now remove the copy too.
+The first test failed once on a busy machine, with a vote that named no damage. That standby had just reconnected for a slow disk, which probably fetched the good block again; its files were gone before they could be read. The test now spoils the block again once the primary is dead.
 
 **Cost.** Each vote waits for `pg_waldump` to read up to 32 MB, and for the comparison. A standby writes its log a second time, unflushed, and keeps about 32 MB of it.
 

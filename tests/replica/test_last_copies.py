@@ -162,6 +162,7 @@ async def test_a_standby_with_a_bad_block_that_it_has_replayed_does_not_win(trio
         await load.advance()
         last = (await status(trio, ahead)).vote
         trio.kill(primary)
+        spoil(trio, ahead, block)  # A slow disk makes a standby reconnect, and so fetch the block anew.
         assert (await next_vote(trio, ahead, last)).damaged
         trio.start(primary)
         await trio.healthy()
