@@ -46,25 +46,31 @@ class Model:
         return [job for job in self.open.values() if job.row.owner and user in (None, job.row.user)]
 
     def submit(
-        self, user: str = "", *, prompt: int = 500, length: int = 0, tier: Tier = Tier.ORDINARY
+        self,
+        user: str = "",
+        *,
+        prompt: int = 500,
+        length: int = 0,
+        tier: Tier = Tier.ORDINARY,
+        here: bool = True,
     ) -> Job:
         number = next(self._numbers)
         firm = user or f"firm {number % 24}"
         row = self.gate.classed(
             Open(f"s{number}", "r", user or f"u{number}", firm, tier, 0, prompt, None, number)
         )
-        position = self.gate.arrive(replace(row, owner="c"))
+        position = (self.gate.arrive if here else self.gate.prospect)(replace(row, owner="c"))
         row = replace(row, owner=None if position else "c")
         length = length or self.random.randint(50, 550)
         self.open[row.id] = Job(row, length, self.now, position.wait_s if position else 0, prompt)
         return self.open[row.id]
 
-    def run(self, seconds: float, arrivals_s: float = 0) -> list[float]:
-        """Returns a session's speed at each step."""
+    def run(self, seconds: float, arrivals_s: float = 0, *, here: bool = True) -> list[float]:
+        """Returns a session's speed at each step. Requests come `here`, or to another gateway."""
         speeds = []
         for _ in range(round(seconds / self.step_s)):
             for _ in range(int(arrivals_s * self.step_s + self.random.random())):
-                self.submit()
+                self.submit(here=here)
             self._work()
             self._review()
             speeds.append(self.speed)

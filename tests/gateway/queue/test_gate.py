@@ -76,13 +76,26 @@ def test_the_longest_prompt_starts_in_its_turn_and_waits_are_as_promised() -> No
 
 
 @pytest.mark.parametrize("arrivals_s", [5, 7])
-def test_a_user_with_many_sessions_is_told_of_those_who_will_pass_her(arrivals_s: int) -> None:
+@pytest.mark.parametrize("here", [True, False], ids=["at her gateway", "at another"])
+def test_a_user_with_many_sessions_is_told_of_those_who_will_pass_her(arrivals_s: int, here: bool) -> None:
     model = Model()
-    model.run(80, arrivals_s)
+    model.run(80, arrivals_s, here=here)
     hers = [model.submit("busy") for _ in range(50)]
-    model.run(320, arrivals_s)
+    model.run(320, arrivals_s, here=here)
     for job in hers[20], hers[-1]:
         assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
+
+
+def test_she_is_promised_no_wait_until_a_queue_has_shown_what_the_others_leave() -> None:
+    model = Model()
+    model.run(80, 4)
+    last = [model.submit("busy") for _ in range(60)][-1]
+    model.run(1, 4)
+    assert not model.gate.position(last.row.id).is_moving
+    model.run(5, 4)
+    assert (position := model.gate.position(last.row.id)).is_moving
+    model.run(1.35 * position.wait_s, 4)
+    assert last.began
 
 
 def test_cheaper_texts_pass_contracts_that_wait_to_be_read_and_those_keep_their_order() -> None:

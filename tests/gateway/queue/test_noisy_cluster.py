@@ -61,7 +61,17 @@ def best_fixed_output(limit: str, idle_speed: float) -> float:
 def test_the_gate_writes_nine_tenths_of_what_the_best_fixed_limit_would(
     limit: str, idle_speed: float, first_arrivals_s: int
 ) -> None:
-    model = Noisy(limit, idle_speed)
+    assert_nine_tenths(limit, idle_speed, first_arrivals_s)
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-41: the idle speed is extrapolated")
+def test_it_keeps_the_speed_whatever_the_noise_after_a_rush() -> None:
+    assert_nine_tenths("compute", 5, 80, seed=1)
+
+
+def assert_nine_tenths(limit: str, idle_speed: float, first_arrivals_s: int, seed: int = 0) -> None:
+    model = Noisy(limit, idle_speed, seed)
     model.press(20, first_arrivals_s)
     model.press(round(100 + 2000 / idle_speed))  # until those that came first have ended
     output, speed = model.press(800)

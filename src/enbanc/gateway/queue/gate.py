@@ -45,6 +45,8 @@ _MOST_HELD_BACK = 16
 So does a session while so many that are no longer await room."""
 _OVERDUE = 5
 """No wait is promised once a line has stood for this multiple of the time that a place should take."""
+_LITTLE_TAKEN = 0.9
+"""Nor is one while others leave her less than this share of an output that no queue has tested yet."""
 
 
 class Position(NamedTuple):
@@ -157,7 +159,7 @@ class Gate:
         self._bulk_debt = 0.0
         """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
         self._before: dict[str, Open] = {}
-        self._overtaking = Overtaking()
+        self._overtaking, self._newest = Overtaking(), 0
         self._flooders: set[str] = set()
         self._arrivals = deque[str](maxlen=_ARRIVALS)
         self._now = self._lawyer_at = self._idle_at = -math.inf
@@ -208,8 +210,6 @@ class Gate:
         """Count a new session until the next review. None if it may start."""
         position, band = self.prospect(session), self._band(session)
         turn = band.line.next_turn(session, band.newcomers[session.user])
-        if band is self._lawyers and session.is_cold:  # `Line.sessions` expects the warm ones.
-            self._overtaking.note(turn, self._now)
         if session.owner is None:  # No coordinator serves its roster.
             band.unserved[session.user] += 1
         else:
@@ -290,6 +290,7 @@ class Gate:
             band.line = self.waiters.line(band.running, self._flooders, served, bulk=bulk)
             if served != rosters:
                 band.paused = self.waiters.line((), self._flooders, rosters - served, bulk=bulk)
+        self._note_arrivals(now, owned)
         if self._bulk_debt and (token_s := self._forecast.token_s):
             self._bulk_debt -= self._tuning.bulk_share * (now - self._now) / token_s
         idle = {x.id for x in owned if not served or x.id in resting or x.id in cramped}
@@ -307,6 +308,18 @@ class Gate:
         start += [] if self._lawyers.is_kept_waiting else self._call(self._bulk)
         self._moved_at = now if start or not self.waiting else min(self._moved_at, now)
         return Moves(start, stop)
+
+    def _note_arrivals(self, now: float, owned: Sequence[Open]) -> None:
+        """Those since the last review, at any gateway."""
+        known, self._newest = self._newest, max([self.waiters.last, *(x.number for x in owned)])
+        if self._now == -math.inf:
+            return
+        later = Counter[str]()
+        for session in reversed([x for x in owned if x.number > known] + self.waiters.after(known)):
+            if self._band(session) is self._lawyers:
+                later[session.user] += 1
+                if session.is_cold:  # `Line.sessions` expects the warm ones.
+                    self._overtaking.note(self._lawyers.line.next_turn(session, -later[session.user]), now)
 
     def _learn(
         self,
@@ -455,7 +468,9 @@ class Gate:
         left = max(1 - rate * position.wait_s / position.place, 1e-9)
         rounds, forecast = self._lawyers.line.rounds(turn), self._forecast
         worst_s = position.wait_s + rounds * forecast.length / (forecast.speed or math.inf)
-        return position._replace(wait_s=min(position.wait_s / left, worst_s))
+        is_guess = left < _LITTLE_TAKEN and self.queue_age_s < _STALL_S
+        wait_s = min(position.wait_s / left, worst_s)
+        return position._replace(wait_s=wait_s, is_moving=position.is_moving and not is_guess)
 
     def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
         """Behind so many of the band's line, and so many newcomers."""

@@ -144,6 +144,10 @@ class Waiters:
     def last(self) -> int:
         return int(self._table[-1, _NUMBER]) if self.sessions else 0
 
+    def after(self, number: int) -> list[Open]:
+        numbers = self._table[:, _NUMBER]
+        return [self.sessions[each] for each in numbers[numbers > number].tolist()]
+
     def renew(self, after: int, page: Sequence[Open], *, to_the_end: bool) -> None:
         """`page` has all that wait from after that number until its own last, or until the end."""
         table, numbers = self._table, self._table[:, _NUMBER]

@@ -14,8 +14,6 @@ _LEVELS = 64
 
 
 class Overtaking:
-    """It knows only the arrivals at its own gateway."""
-
     def __init__(self) -> None:
         self._rates = defaultdict[int | None, tuple[float, F64]](lambda: (-math.inf, np.zeros(_LEVELS + 1)))
         """By user, and under None for all: a time, and the arrivals a second by `Turn.own` at that time."""
