@@ -162,14 +162,14 @@ def while_the_generous_twin_restarts(seed: int) -> Counter[str]:
     return calm(world)
 
 
-def calm(world: World) -> Counter[str]:
+def calm(world: World, moves: int = _CALM_MOVES) -> Counter[str]:
     """With no more faults, every session must end, and end right.
 
     TCP loses no message without losing the connection, so one that was tampered with ends here.
     """
     for connection in [each for each in world.connections if each.tampered]:
         world.hang_up(connection)
-    for _ in range(_CALM_MOVES // 20):
+    for _ in range(moves // 20):
         if _over(world):
             world.assert_all_ended_right()
             return world.seen

@@ -125,16 +125,19 @@ class World:
         user = self.limits.choice([self.users[0], *self.users])
         new = NewSession(user=user, roster=self.roster.id, prompt=prompt, settings=settings)
         with mock.patch("secrets.token_hex", lambda size: self._names.randbytes(size).hex()):
-            session, _ = at_once(self.store.sessions.create(new, owner=choose.choice(self.coordinators).name))
+            session = self.save(new)
         self.unsubmitted -= 1
         self.sessions[session.id], self.clients[session.id] = session, Tail()
         self.expected[session.id] = reference.generate(
-            self.models, self.roster, self.tokenizer, prompt, settings
+            self.models, self.roster, self.tokenizer, session.prompt, settings
         )
+
+    def save(self, new: NewSession) -> Session:
+        return at_once(self.store.sessions.create(new, owner=self.random.choice(self.coordinators).name))[0]
 
     def sweep(self, coordinator: Coordinator) -> None:
         mine = [each.session for each in self.reads.leases() if each.owner == coordinator.name]
-        if self.limits.random() < 0.3:
+        if self.rooms and self.limits.random() < 0.3:
             for connection in self.connections:
                 if connection.coordinator is coordinator:
                     coordinator.engine.limit(connection.id, self.limits.choice(self.rooms))

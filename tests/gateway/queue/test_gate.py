@@ -93,7 +93,8 @@ def test_she_is_promised_no_wait_until_a_queue_has_shown_what_the_others_leave()
     model.run(1, 4)
     assert not model.gate.position(last.row.id).is_moving
     model.run(5, 4)
-    assert (position := model.gate.position(last.row.id)).is_moving
+    position = model.gate.position(last.row.id)
+    assert position.is_moving
     model.run(1.35 * position.wait_s, 4)
     assert last.began
 

@@ -1,0 +1,119 @@
+"""A world with the gateways' own admission, servers that lease out little room, and long prompts."""
+
+import asyncio
+import functools
+from collections.abc import Callable
+from types import SimpleNamespace
+from unittest import mock
+
+from msgspec.structs import replace
+
+from enbanc.config import GatewayConfig
+from enbanc.domain.session import NewSession, Session
+from enbanc.gateway.queue import admission
+from enbanc.gateway.queue.admission import Admission
+from enbanc.store.tables.queue import Open, Tier
+from enbanc.wire.leases import Claim, Lease
+from enbanc.worker.leasing import Tenant, divide, is_news
+from tests.simulation.parts import Connection, Coordinator, Server
+from tests.simulation.world import NO_CAP, Move, World
+
+
+class Feeds:
+    """What a gateway has last heard from the coordinators. They find its decisions in the store."""
+
+    def __init__(self, choose: Callable[[], str], token_s: float) -> None:
+        self.statuses: list[SimpleNamespace] = []
+        self.serving = {"": SimpleNamespace(firm="", server=0, read=0, read_apart=0, token_s=token_s)}
+        self.unseated: list[int] = []
+        self._choose = choose
+
+    def absent(self, _roster: str) -> list[int]:
+        return self.unseated
+
+    def choose(self, *_: object) -> str:
+        return self._choose()
+
+    def tell(self, *_: object) -> None:
+        """Such a message may be lost, and here it always is."""
+
+
+class Crowded(World):
+    def __init__(self, seed: int, runner: asyncio.Runner) -> None:
+        super().__init__(seed)
+        limits, self._run = self.limits, runner.run
+        self.rooms, self.caps, self.unsubmitted = [], [NO_CAP], limits.randint(8, 24)
+        for server in self.servers:
+            server.restart(NO_CAP)
+        self._wholes = {server: limits.choice([600, 3000, 7000]) for server in self.servers}
+        self._claims: dict[Connection, Claim] = {}
+        self._told: dict[Connection, Lease] = {}
+        self._feeds = Feeds(lambda: self.random.choice(self.coordinators).name, limits.choice([1e-4, 1e-2]))
+        self.gateways = [self._gateway() for _ in range(limits.choice([1, 2]))]
+
+    def moves(self) -> list[Move]:
+        bind = functools.partial
+        moves = [*super().moves(), self.report, *(bind(self.review, each) for each in self.gateways)]
+        moves += [bind(self.lease, server) for server in self.servers]
+        return moves + [bind(self.claim, each) for each in self.connections if each.coordinator_open]
+
+    def save(self, new: NewSession) -> Session:
+        size, bulk = self.limits.choice([0, 0, 300, 2000, 4500]), self.limits.random() < 0.3
+        return self._run(self._admit(replace(new, prompt=[*new.prompt, *[3] * size], bulk=bulk)))
+
+    async def _admit(self, new: NewSession) -> Session:
+        name, tier = f"session-{self.unsubmitted}", Tier.BULK if new.bulk else Tier.ORDINARY
+        arrival = Open(
+            name, new.roster, new.user, "", tier, 0, len(new.prompt), None, 0, self._feeds.choose()
+        )
+        async with self.random.choice(self.gateways).admit(arrival) as given:
+            self.seen["queued"] += given.owner is None and not new.bulk
+            create = self.store.sessions.create
+            return (await create(new, owner=given.owner, session_id=name, ticket=given.ticket))[0]
+
+    def report(self) -> None:
+        seated = {each.server.firm for each in self.connections if each.coordinator_open}
+        self._feeds.unseated = [firm for firm in range(len(self.models)) if firm not in seated]
+        self._feeds.statuses = [
+            SimpleNamespace(queue=x.sessions.queue(), paused={}) for x in self.coordinators
+        ]
+        entries = [entry for each in self.coordinators for entry in each.engine.states.entries.values()]
+        self.seen["out of time"] += any(entry.out_of_time for entry in entries)
+
+    def review(self, gateway: Admission) -> None:
+        with mock.patch.object(admission, "time", SimpleNamespace(monotonic=lambda: self.now)):
+            self._run(gateway._review())
+
+    def connect(self, coordinator: Coordinator, server: Server) -> None:
+        super().connect(coordinator, server)
+        coordinator.engine.limit(self.connections[-1].id, self._wholes[server])
+        coordinator.engine.tenancy.leases[server.firm, server.number] = None
+
+    def close_at_coordinator(self, connection: Connection) -> None:
+        if connection.coordinator_open:
+            del connection.coordinator.engine.tenancy.leases[connection.server.firm, connection.server.number]
+        super().close_at_coordinator(connection)
+
+    def claim(self, connection: Connection) -> None:
+        """The newest lease reaches the coordinator, and its newest claim the server."""
+        engine, place = connection.coordinator.engine, (connection.server.firm, connection.server.number)
+        if (lease := self._told.get(connection)) != engine.tenancy.leases[place]:
+            engine.tenancy.hear(place, lease)
+            engine.limit(connection.id, lease.share)
+        elif not connection.down:
+            self._claims[connection] = engine.tenancy.claim(place, 1, stuck=False)
+
+    def lease(self, server: Server) -> None:
+        lanes = {each.id: each for each in self._claims if each.server is server and each.server_open}
+        tenants = {feed: Tenant(server.scorer.held(feed), self._claims[each]) for feed, each in lanes.items()}
+        for feed, lease in divide(self._wholes[server], tenants).items() if tenants else ():
+            if is_news(lease, self._told.get(lanes[feed]), tenants[feed].claim):
+                self._told[lanes[feed]] = lease
+
+    def crash_gateway(self) -> None:
+        self.gateways[self.random.randrange(len(self.gateways))] = self._gateway()
+
+    def _gateway(self) -> Admission:
+        self.review(gateway := Admission(GatewayConfig(store="unused"), self.store, self._feeds))
+        gateway._reviewed.set()
+        return gateway
