@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.health import Report
@@ -14,6 +15,8 @@ from enbanc.gateway.queue.gate import Gate
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
+from enbanc.gateway.status.servers import missed_nodes
+from enbanc.store.tables.queue import Open
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status
 from enbanc.wire.feeds import Feeds
@@ -154,6 +157,19 @@ async def test_a_server_that_vanishes_is_missed_by_every_gateway_until_it_is_for
 
 def test_no_coordinator_is_a_problem() -> None:
     assert "no coordinator" in after([]).problems[0]
+
+
+async def test_with_no_coordinator_no_gateway_is_taken_for_gone(rig: Rig) -> None:
+    heard = replace(status(), gateways=["g0", "g1"])
+    await missed_nodes(rig.store, [heard], "g0")
+    assert "g1" in [x.name for x in await missed_nodes(rig.store, [replace(heard, gateways=["g0"])], "g0")]
+    assert await missed_nodes(rig.store, [], "g0") == []
+
+
+def test_with_no_coordinator_the_open_sessions_are_those_in_the_store() -> None:
+    gate = Gate(GatewayConfig(store="none"), Tuning())
+    gate.review(0, [Open("s", "r", "u", "f", 0, 0, 5, None, 1, "c0")], [], (), lambda _: False)
+    assert Gauges.of([], gate).sessions == 1
 
 
 async def test_only_the_admin_gets_the_report(rig: Rig) -> None:

@@ -21,8 +21,9 @@ class Gauges(NamedTuple):
     def of(cls, statuses: Sequence[Status], gate: Gate) -> "Gauges":
         unread, outlook = [each for status in statuses for each in status.queue.values()], gate.outlook()
         waiting_tokens = sum(each.unread for each in gate.waiters.sessions.values())
+        owned = outlook.running + outlook.bulk_running
         return cls(
-            sessions=sum(status.sessions for status in statuses),
+            sessions=sum(status.sessions for status in statuses) if statuses else owned,
             paused=paused(statuses),
             queued=len(unread) + gate.waiting,
             queued_tokens=sum(each.tokens for each in unread) + waiting_tokens,

@@ -25,6 +25,8 @@ async def expected(store: Store, statuses: Sequence[Status]) -> Servers:
 
 async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> list[Concern]:
     """Each coordinator and gateway that was ever heard is listed, as if it were a firm's server 0."""
+    if not statuses:  # Only coordinators hear gateways, and it may be this one that is cut off.
+        return []
     gateways = {name for status in statuses for name in status.gateways}
     heard = {(name, 0) for name in gateways.union(status.coordinator for status in statuses)}
     found = [
