@@ -163,7 +163,7 @@ async def test_with_no_coordinator_no_gateway_is_taken_for_gone(rig: Rig) -> Non
     heard = replace(status(), gateways=["g0", "g1"])
     await missed_nodes(rig.store, [heard], "g0")
     assert "g1" in [x.name for x in await missed_nodes(rig.store, [replace(heard, gateways=["g0"])], "g0")]
-    assert await missed_nodes(rig.store, [], "g0") == []
+    assert {x.name for x in await missed_nodes(rig.store, [], "g0")} & {"c0", "g1"} == {"c0"}
 
 
 def test_with_no_coordinator_the_open_sessions_are_those_in_the_store() -> None:

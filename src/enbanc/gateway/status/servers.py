@@ -12,7 +12,7 @@ from enbanc.store import Store
 from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
-_SERVERS, _NODES = "servers", "served coordinators"
+_SERVERS, _COORDINATORS, _GATEWAYS = "servers", "served coordinators", "served gateways"
 Servers = set[tuple[str, int]]
 """Each server's firm and number."""
 
@@ -25,13 +25,13 @@ async def expected(store: Store, statuses: Sequence[Status]) -> Servers:
 
 async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> list[Concern]:
     """Each coordinator and gateway that was ever heard is listed, as if it were a firm's server 0."""
-    if not statuses:  # Only coordinators hear gateways, and it may be this one that is cut off.
-        return []
     gateways = {name for status in statuses for name in status.gateways}
-    heard = {(name, 0) for name in gateways.union(status.coordinator for status in statuses)}
+    missed = await _missed(store, _COORDINATORS, {status.coordinator for status in statuses})
+    if statuses:  # Only coordinators hear gateways.
+        missed |= await _missed(store, _GATEWAYS, gateways) - {own}
     found = [
         Concern("node", name, f"{name} is not heard. If it is gone for good: enbanc status --forget {name}")
-        for name, _ in sorted(await _note(store, _NODES, heard) - heard - {(own, 0)})
+        for name in sorted(missed)
     ]
     for name in sorted(gateways - {own}):
         if deaf := sorted(status.coordinator for status in statuses if name not in status.gateways):
@@ -44,13 +44,17 @@ async def forget(store: Store, firm: str, number: int) -> bool:
     standings, server = Standings(store), ServerId(firm, number)
     found = server in (await standings.read()).caps
     await standings.forget_cap(server)
-    for document in (_SERVERS, _NODES):
+    for document in (_SERVERS, _COORDINATORS, _GATEWAYS):
         if server in (known := await _load(store, document)):
             await _save(store, document, known - {server})
             found = True
     if found:
         await store.registry.note_change()
     return found
+
+
+async def _missed(store: Store, document: str, heard: set[str]) -> set[str]:
+    return {name for name, _ in await _note(store, document, {(name, 0) for name in heard})} - heard
 
 
 async def _note(store: Store, document: str, present: Servers) -> Servers:
