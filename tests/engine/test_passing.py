@@ -209,3 +209,13 @@ def test_bulk_work_ends_no_turn_and_gets_room_after_the_lawyers(count, quick_tur
         lanes.play(1)
     lanes.play(10)
     assert len(clerk.written["bulk"]) == 5
+
+
+def test_her_short_draft_does_not_put_her_contract_behind_every_newcomer():
+    rig = limited(WHOLE)
+    for name, size, user in [("first", 1200, 1), ("draft", 5, 2), ("hers", 1200, 2), ("later", 1200, 3)]:
+        begin(rig, name, size, user=user)
+        play(rig)
+    rig.engine.close("first")
+    play(rig)
+    assert running(rig) == ["draft", "hers"]

@@ -188,7 +188,9 @@ def _is_due(entry: Entry, now: float) -> bool:
 
 
 def _turn(entry: Entry, held: Counter[int]) -> tuple[bool, int, int, int]:
-    return entry.bulk, held[entry.user], entry.order, entry.user
+    """The lowest goes first. To hold less than she asks for is free, or a draft could starve her contract."""
+    own = held[entry.user]
+    return entry.bulk, own * (own >= len(entry.tokens)), entry.order, entry.user
 
 
 def _long_list(entry: Entry) -> int:

@@ -205,6 +205,8 @@ class Trials:
         is_quicker = fewer.is_measured and _CHANGED * self._recent.token_s < fewer.token_s
         if is_quicker or self._curve.rules_out(self._recent):
             self._curve = _Curve()
+            if self._trial:  # It has shown nothing, so it earns no longer rest.
+                self._rest_s = _FIRST_REST_S
             self._forget()
         elif fewer.is_measured and period.writing > _CLEARLY * fewer.sessions:
             if not more.is_measured or _CLEARLY * period.writing > more.sessions:  # or the two would merge
