@@ -427,6 +427,7 @@ The README's known issues say which are still open.
 - [WRONG-65: adapters whose scores follow the processor were seated](bug-wrong-65-unportable-adapters.md)
 - [WRONG-70: a twin kept the states of a server that failed its probes](bug-wrong-70-states-of-an-unsound-twin.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
+- [WRONG-71: a stopped revision doubled or dropped a sentence that moved within another](bug-wrong-71-moved-within-another.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)
@@ -469,6 +470,9 @@ The README's known issues say which are still open.
 - [LEAK-57: with no matter, another seed ignored a later Hide](bug-leak-57-later-hides.md)
 - [LEAK-58: after a restore, a batch's masked answer went out unmasked](bug-leak-58-long-batch-ids.md)
 - [LEAK-59: a gateway that stopped after saving a Hide withdrew nothing](bug-leak-59-withdrawal-skipped.md)
+- [LEAK-61: a later Hide does not reach back across every step](bug-leak-61-other-stems.md)
+- [LEAK-62: some cancels left the prefill of their text](bug-leak-62-other-cancels.md)
+- [LEAK-63: a request under way misses a Hide in a branch of its family](bug-leak-63-kindred-race.md)
 - [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)
