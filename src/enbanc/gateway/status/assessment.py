@@ -27,6 +27,7 @@ async def assess(gateway: Gateway, intervals: Sequence[Interval] = ()) -> Report
     found += missed
     if failure := gateway.admission.failure:
         found.append(Concern("node", gateway.coordinators.name, f"No session leaves the queue: {failure}"))
+    expiries |= {name: node.expires_at for name, node in gateway.store_watch.nodes().items() if node}
     found += certificates.warnings(expiries.items(), time.time())
     found += other_versions(feeds.other_versions.recent, statuses)
     found += [Concern("store", "", sentence) for sentence in gateway.store_watch.problems()]

@@ -11,7 +11,7 @@ _DOCUMENT = "expiring"
 _DAY_S = 86_400
 _WARNING_S = 14 * _DAY_S
 _NOTED_S = 600
-"""A note lapses after this, so a gateway that was renewed or removed leaves none behind."""
+"""A note lapses after this, so a gateway that was removed leaves none behind."""
 
 _Notes = dict[str, tuple[float, float]]
 """By name, when a certificate expires, and when that was noted."""
@@ -30,7 +30,9 @@ async def of_gateways(store: Store, own: Mapping[str, float], now: float) -> dic
     before = msgspec.json.decode(stored or b"{}", type=_Notes)
     notes = {name: note for name, note in before.items() if now - note[1] < _NOTED_S}
     for name, expires_at in own.items():
-        if expires_at - now < _WARNING_S and now - notes.get(name, (0, 0))[1] > _NOTED_S / 2:
+        if expires_at - now >= _WARNING_S:
+            notes.pop(name, None)
+        elif now - notes.get(name, (0, 0))[1] > _NOTED_S / 2:
             notes[name] = expires_at, now
     if notes != before:
         await store.registry.replace(_DOCUMENT, stored, msgspec.json.encode(notes))
