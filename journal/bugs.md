@@ -539,3 +539,11 @@ The README's known issues say which are still open.
 - [OTHER-41: upgrading SQLite took the store's size in memory](bug-other-41-upgrade-memory.md)
 - [OTHER-42: a probe runs beside a text that exceeds the budget](bug-other-42-probe-beside-a-long-text.md)
 - [OTHER-43: a restore from a partial backup did not say what it lacked](bug-other-43-silent-partial-restore.md)
+- [OTHER-44: the status missed one expiring certificate, and warned of a renewed one](bug-other-44-certificates.md)
+- [LOSS-58: a flipped bit in one node's history of timelines ends every archive](bug-loss-58-rotten-history.md)
+- [STOP-75: a flipped bit in one node's mark of a timeline stops the store](bug-stop-75-rotten-mark.md)
+- [STOP-73: a lawyer's second contract gets no turn while her first writes](bug-stop-73-second-contract.md)
+- [STOP-74: bulk work that awaits room holds all of bulk work's places](bug-stop-74-bulk-places.md)
+- [STOP-76: a bulk contract starves behind later, shorter bulk work](bug-stop-76-bulk-contract.md)
+- [OTHER-45: reading a lone contract raises NothingCommitted](bug-other-45-reading-pages.md)
+- [OTHER-46: damage that takes Prometheus's key clears StoreDamaged](bug-other-46-lost-scrape-key.md)

@@ -219,3 +219,35 @@ def test_her_short_draft_does_not_put_her_contract_behind_every_newcomer():
     rig.engine.close("first")
     play(rig)
     assert running(rig) == ["draft", "hers"]
+
+
+def test_a_users_second_contract_gets_a_turn_while_her_first_writes(quick_turns):
+    rig = (lanes := Lanes(1)).rigs[0]
+    for user, size in enumerate([500, 490, 400]):
+        begin(rig, str(user), size, user=user)
+        lanes.play(2)
+    begin(rig, "second", 450, 5, user=2)
+    lanes.play(140)
+    assert rig.written["second"]
+
+
+def test_a_users_own_short_draft_does_not_let_later_sessions_starve_her_contract(quick_turns):
+    rig = (lanes := Lanes(1)).rigs[0]
+    begin(rig, "short", 5, user=1)
+    for number in range(40):
+        begin(rig, str(number), 300, 20, user=2 + number)
+        lanes.play(5)
+        if number == 4:
+            begin(rig, "contract", 1800, 5, user=1)
+    assert rig.written["contract"]
+
+
+@pytest.mark.xfail(strict=True, reason="STOP-76: bulk work that borrows room never returns it to bulk work")
+def test_short_bulk_work_that_never_stops_coming_does_not_starve_a_bulk_contract(quick_turns):
+    rig = (lanes := Lanes(1)).rigs[0]
+    for number in range(40):
+        begin(rig, str(number), 300, 20, user=2, bulk=True)
+        lanes.play(5)
+        if number == 4:
+            begin(rig, "contract", 1800, 5, user=1, bulk=True)
+    assert rig.written["contract"]

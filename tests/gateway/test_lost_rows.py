@@ -233,3 +233,11 @@ async def test_a_store_with_no_users_tells_nobody_that_her_key_is_revoked(rig: R
     for table in "keys", "users", "inventory":
         await rig.store.database.write(f"DELETE FROM {table}")
     assert (await rig.user.get("/v1/me", 503))["error"]["code"] == "store_empty"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-46: the scrape fails before it can tell")
+async def test_a_scrape_whose_own_key_is_lost_still_tells_of_damage(rig: Rig) -> None:
+    prometheus = await rig.client("prometheus", admin=True)
+    await rig.store.database.write("DELETE FROM keys")
+    async with prometheus.request("GET", "/metrics") as response:
+        assert 'enbanc_problem{kind="damage",name=""} 1' in await response.text()

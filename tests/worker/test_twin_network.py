@@ -74,7 +74,10 @@ async def test_twins_link_and_tell_the_coordinators_who_comes_and_goes(firm: Fir
     await until(lambda: linked(servers[0]) == {1, 2})
 
 
-@pytest.mark.parametrize("word", ["heard", "lost"])
+_UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-70: only a new link tells it")
+
+
+@pytest.mark.parametrize("word", ["heard", "lost", pytest.param("never repeated", marks=_UNHEARD)])
 async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     firm: Firm, monkeypatch, word
 ) -> None:
@@ -92,13 +95,16 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     faulty, sound = serve(0, model := Failing()), serve(1, Failing())
     sound.scorer.exchange.taken = 1
     await until(lambda: faulty.scorer.exchange.linked and sound.scorer.exchange.linked)
-    if word == "lost":
+    if word != "heard":
         faulty.twins.outgoing[1].send = lambda _: None
     assert not forget.called
     model.wrong = True
     await until(firm.running[0].task.done)
     if word == "heard":
         await until(lambda: forget.called)
+    if word == "never repeated":
+        await until(lambda: not sound.scorer.exchange.linked)
+        assert forget.called
     restarted = serve(0, Failing())
     await until(lambda: restarted.scorer.exchange.linked)
     assert forget.call_count == 1

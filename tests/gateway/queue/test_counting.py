@@ -102,3 +102,11 @@ def test_her_own_batch_does_not_make_her_draft_a_flood() -> None:
         model.submit("ada", prompt=5, tier=Tier.BULK)
     assert len(model.running("ada")) == 200
     assert model.submit("ada").row.tier == Tier.ORDINARY
+
+
+@pytest.mark.xfail(strict=True, reason="STOP-74: bulk work that awaits room holds bulk work's places")
+def test_bulk_work_that_awaits_room_holds_no_place_beside_a_lawyer() -> None:
+    gate, lawyer = Model(max_sessions=30).gate, rows(range(1, 2), owner="c")
+    contract = replace(rows(range(2, 3), tier=Tier.BULK, owner="c")[0], unread=3000)
+    gate.waiters.renew(0, line := rows(range(3, 4), tier=Tier.BULK), to_the_end=True)
+    assert gate.review(0, [*lawyer, contract], [], (), lambda _: True, {contract.id}).start == line
