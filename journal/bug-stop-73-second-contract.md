@@ -6,6 +6,6 @@
 
 **Cause,** from reading. Waiters are ordered by what their user holds. Whoever gives way then holds nothing, goes before her, and takes the room back.
 
-**Open:** no fix has been tried. A lesser form is mended: her short draft no longer puts her contract behind every newcomer (`test_her_short_draft_does_not_put_her_contract_behind_every_newcomer`).
+**Partly fixed.** The tester's script still shows it. Holding less than she asks for is now free, so her short draft no longer puts her contract behind every newcomer (`test_her_short_draft_does_not_put_her_contract_behind_every_newcomer`).
 
-**Test.** `test_a_users_second_contract_gets_a_turn_while_her_first_writes` is expected to fail.
+**Test.** `test_a_users_second_contract_gets_a_turn_while_her_first_writes` has a case that is expected to fail.

@@ -221,12 +221,16 @@ def test_her_short_draft_does_not_put_her_contract_behind_every_newcomer():
     assert running(rig) == ["draft", "hers"]
 
 
-def test_a_users_second_contract_gets_a_turn_while_her_first_writes(quick_turns):
+_RETAKEN = pytest.mark.xfail(strict=True, reason="STOP-73: the room goes back to whoever gave way")
+
+
+@pytest.mark.parametrize("second", [450, pytest.param(400, marks=_RETAKEN)])
+def test_a_users_second_contract_gets_a_turn_while_her_first_writes(second, quick_turns):
     rig = (lanes := Lanes(1)).rigs[0]
     for user, size in enumerate([500, 490, 400]):
         begin(rig, str(user), size, user=user)
         lanes.play(2)
-    begin(rig, "second", 450, 5, user=2)
+    begin(rig, "second", second, 5, user=2)
     lanes.play(140)
     assert rig.written["second"]
 
