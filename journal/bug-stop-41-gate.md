@@ -20,5 +20,13 @@ On real processes the 20 lawyers finished in 9 s, output stayed at 603 of 616 to
 
 **Cost.** A failed trial slows a full cluster's sessions by up to a fifth until as many have ended.
 
-**Open.** The idle speed is an estimate, and a rush on a slow cluster that no gateway has seen idle makes it a poor one. Three of the 42 points are expected failures: one writes 0.89 of the best, and two keep about four fifths of the intended speed.
-Where the floor is out of reach the test allows four fifths, where its first form asked for nine tenths, and it now averages over 800 s for 400. With three seeds and 400 s, one version before the last, 3 runs of 126 wrote clearly under nine tenths: 0.53, 0.77 and 0.79.
+## A second fix
+
+The idle speed came from one noisy comparison, which was then thrown away. It is now fitted to all that was seen since the cluster last changed, and a comparison lasts at most 20 minutes.
+All 42 points keep nine tenths of both output and speed, over 800 s. Over other seeds, 2 runs of 126 missed that, against 7 of 84 before.
+A line through every number of sessions failed where links are the limit, since the curve bends. Erring towards a high idle speed lost output.
+
+On a crowded machine, speed that rose during a trial was taken for a change, and the next trial came only after 64 s. Just 28 of 100 sessions wrote. A trial that is cut short now earns no longer rest.
+
+**Open.** After a rush the idle speed is still extrapolated. The worse of those two runs kept 0.86 of the speed: `test_it_keeps_the_speed_whatever_the_noise_after_a_rush`.
+A slow cluster that becomes a third quicker can keep its old aim for 20 minutes or more. Admission on a crowded machine needs more runs.
