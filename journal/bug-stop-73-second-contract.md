@@ -9,3 +9,5 @@
 **Partly fixed.** The tester's script still shows it. Holding less than she asks for is now free, so her short draft no longer puts her contract behind every newcomer (`test_her_short_draft_does_not_put_her_contract_behind_every_newcomer`).
 
 **Test.** `test_a_users_second_contract_gets_a_turn_while_her_first_writes` has a case that is expected to fail.
+
+**Cost.** Her second, longer text can go before another user's later first one.

@@ -548,5 +548,5 @@ The README's known issues say which are still open.
 - [OTHER-45: reading a lone contract raises NothingCommitted](bug-other-45-reading-pages.md)
 - [OTHER-46: damage that takes Prometheus's key clears StoreDamaged](bug-other-46-lost-scrape-key.md)
 - [LOSS-59: a node keeps a rival timeline's log in its archive](bug-loss-59-rival-log.md)
-- [WRONG-67: a user with many queued sessions was told too short a wait](bug-wrong-67-busy-users-wait.md)
-- [WRONG-68: with no coordinator, the status called a gateway gone and counted no sessions](bug-wrong-68-status-without-coordinators.md)
+- [WRONG-67: with no coordinator, the status called running gateways gone](bug-wrong-67-no-coordinator.md)
+- [WRONG-68: a user with many queued sessions was told too short a wait](bug-wrong-68-short-wait.md)
