@@ -17,7 +17,7 @@ Fault = Callable[[Rig], AbstractAsyncContextManager[None]]
 @contextlib.asynccontextmanager
 async def dead_gateway(rig: Rig) -> AsyncIterator[None]:
     async def noted() -> bool:
-        return b"west" in (await rig.store.registry.get("served coordinators") or b"")
+        return b"west" in (await rig.store.registry.get("served gateways") or b"")
 
     rig.puppet.report([], gateways=["west"])
     await until(noted)
