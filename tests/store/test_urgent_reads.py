@@ -15,7 +15,7 @@ pytestmark = pytest.mark.heavy
 
 
 async def test_disputes_are_read_while_other_reads_fill_a_slow_store(replicated: Trio) -> None:
-    links, server = Mock(servers={}), ServerId("a", 0)
+    links, server = Mock(servers={}, tenures={}), ServerId("a", 0)
     async with await open_store(replicated.address) as store, contextlib.AsyncExitStack() as stack:
         await Standings(store).dispute(server, "it disagreed", 7)
         stack.push_async_callback(replicated.drop_tables)
