@@ -75,6 +75,26 @@ async def test_a_revoked_primary_is_replaced_and_returns_only_with_a_new_certifi
 
 
 @pytest.mark.heavy
+async def test_a_node_stops_though_its_database_stalls_as_its_certificate_expires(trio: Trio) -> None:
+    """It can no longer log in, so it must not wait to learn where its log ends."""
+    _, standby, _ = await trio.healthy()
+    name, since = member_name(standby), len(trio.log(standby))
+    folder = trio.root / "identities" / name
+    for seconds in 15, 90:  # it must have followed the primary by then
+        trio.kill(standby)
+        trio.authority.issue(Role.STORE, name, folder, hosts=[HOST], days=seconds / 86400)
+        trio.start(standby)
+        await trio.wait_for(lambda roles: roles[standby] == "standby" or trio.ended(standby))
+        if not trio.ended(standby):
+            break
+    trio.program(standby, "bin/postgres").suspend()
+    await until(lambda: trio.ended(standby))
+    assert f"the certificate of {name} has expired" in trio.log(standby)[since:].splitlines()[-1]
+    trio.issue(Role.STORE, name)
+    trio.start(standby)
+
+
+@pytest.mark.heavy
 async def test_a_node_stops_when_its_certificate_expires(trio: Trio) -> None:
     """It could no longer log in to its own database, to read the list or to throw anybody out."""
     _, standby, _ = await trio.healthy()

@@ -198,6 +198,18 @@ async def test_a_node_ends_after_sigterm_whatever_holds_it(
 
 
 @pytest.mark.heavy
+async def test_a_node_ends_after_a_fault_of_its_own_whatever_holds_it(trio: Trio, tmp_path: Path) -> None:
+    _, standby, _ = await trio.healthy()
+    restart_with(trio, standby, tmp_path, DEAF + "import enbanc.replica.stopping as s; s._LAST_S = 1")
+    await trio.healthy()
+    since = len(trio.log(standby))
+    trio.program(standby, "read line").kill()
+    await until(lambda: trio.ended(standby))
+    assert "has not stopped cleanly" in trio.log(standby)[since:]
+    trio.start(standby)
+
+
+@pytest.mark.heavy
 async def test_a_newcomer_with_a_closed_port_gets_no_vote_and_the_command_says_why(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

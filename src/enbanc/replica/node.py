@@ -74,10 +74,10 @@ async def run(config: StoreConfig, stop: asyncio.Event) -> None:
                 jobs = peers.poll(), node.run(credentials, stop), node.tend(credentials, shown)
                 running = [tasks.create_task(job) for job in (*jobs, node.membership.follow())]
                 try:
-                    await stop.wait()
+                    node.parting = await stop.wait()
                 finally:
                     stop.set()
-                stack.enter_context(stopping.bounded())
+                    stack.enter_context(stopping.bounded())
                 log.info("stopping")
                 await stopping.end(running)
             if node.parked:
@@ -117,6 +117,8 @@ class Node:
         self.actions: dict[str, Action] = {changes.CHANGE: self._change, changes.FORCE: self._force}
         self.actions |= self.parking.actions
         self._seating = Seating(config, etcd, peers, self.parking)
+        self.parting = False
+        """Whether it was asked to stop. One that ends for a fault of its own leaves no proof behind."""
         self.parked: Parked | None = None
         """What to leave behind, once the node has stopped."""
         self._member: Member | None = None
@@ -159,7 +161,7 @@ class Node:
             except* (Estranged, ProgramFailed, OSError) as failure:
                 log.warning("starting afresh", reason=_first_cause(failure))
             finally:
-                if stop.is_set() and not self._disk.swapped:
+                if self.parting and not self._disk.swapped:
                     await self._part()
                 self._member = self._keeper = self._serving = None
                 self._seating = Seating(self._config, self._etcd, self._peers, self.parking)
