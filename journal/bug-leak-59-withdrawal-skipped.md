@@ -6,8 +6,10 @@
 
 **Cause.** The withdrawal followed the Hide's write, and only a retry with an idempotency key repeated it.
 
-**Fix.** The sessions are found first, and fail in the write that saves the Hide. The look after the write stays, for those that were saved in between.
+**First fix.** The sessions were found first, and failed in the write that saves the Hide. One that was saved after that look was left to a look after the write, and so missed if the gateway died just then.
 
-**Test.** `test_the_write_that_saves_a_hide_withdraws_what_waits`.
+**Fix.** The write is undone if any session within the Hide's reach waits that was not looked at. The gateway then looks at those and writes again. Nothing follows the write, and a retry has nothing to finish.
 
-**Cost and limit.** A request with Hides makes up to two more reads. A session that is saved between the last look and the write is still missed if the gateway dies just then.
+**Test.** `test_the_write_that_saves_a_hide_withdraws_all_that_waits_by_then`, on both databases. It replaces a test that switched off the look after the write.
+
+**Cost.** A request with Hides makes two more reads. While she floods that matter through another gateway, its write may need several tries.

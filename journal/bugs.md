@@ -470,9 +470,10 @@ The README's known issues say which are still open.
 - [LEAK-57: with no matter, another seed ignored a later Hide](bug-leak-57-later-hides.md)
 - [LEAK-58: after a restore, a batch's masked answer went out unmasked](bug-leak-58-long-batch-ids.md)
 - [LEAK-59: a gateway that stopped after saving a Hide withdrew nothing](bug-leak-59-withdrawal-skipped.md)
-- [LEAK-61: a later Hide does not reach back across every step](bug-leak-61-other-stems.md)
+- [LEAK-61: a later Hide did not reach back across every step](bug-leak-61-other-stems.md)
 - [LEAK-62: some cancels left the prefill of their text](bug-leak-62-other-cancels.md)
-- [LEAK-63: a request under way misses a Hide in a branch of its family](bug-leak-63-kindred-race.md)
+- [LEAK-63: a request under way missed a Hide in a branch of its family](bug-leak-63-kindred-race.md)
+- [LEAK-64: with no matter, a prefill's Hide went with the prefill](bug-leak-64-prefill-without-matter.md)
 - [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)

@@ -15,6 +15,7 @@ from enbanc.gateway.cluster.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.openai import routes
 from enbanc.models.standins import standin_tokenizer
+from enbanc.store.tables.families import is_origin
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Rig
 
@@ -59,7 +60,8 @@ async def test_a_release_with_no_matter_holds_only_down_its_own_line(
     for _ in range(3):
         turn = await rig.user.create(text, parent=turn, mask=await rig.user.releasing("elk", "$900"))
     assert await sent(rig, prompt=text, parent=turn) == text
-    assert len((await rig.store.scopes.of([turn]))[turn]) == 2, "a repeated release used up more scopes"
+    families = [each for each in (await rig.store.scopes.of([turn]))[turn] if not is_origin(each)]
+    assert len(families) == 2, "a repeated release used up more scopes"
     for parent in first, sibling:
         assert await sent(rig, prompt=text, parent=parent) == "the [Name 1] costs [Amount 1]"
     await rig.user.create(text, parent=sibling, mask={"hide": ["elk"]})

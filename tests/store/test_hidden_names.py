@@ -187,6 +187,21 @@ async def test_a_prefills_hide_outlasts_it_until_she_deletes_the_matters_drafts(
             assert await is_all_erased(each.rig.store)
 
 
+async def test_with_no_matter_a_prefills_hide_lasts_as_long_as_its_sources(office: Office) -> None:
+    store, create = office.rig.store, office.user.create
+    first, second, unrelated = [await create(text, mask=True) for text in ("One", "Two", "Three")]
+    prefill = await office.prefill(ELK, parent=first, mask_like=second, mask={"hide": ["elk"]})
+    await store.sessions.cancel(prefill)
+    await store.uptime.advance(65)
+    await retention.expire(store)
+    for gone in unrelated, first:
+        await office.delete(gone)
+        preview = await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": second})
+        assert preview["prompt"] == "The [Name 1] deal"
+    await office.delete(second)
+    assert await is_all_erased(store)
+
+
 async def test_a_prefill_that_she_deletes_takes_its_hide_along(office: Office) -> None:
     await office.delete(await office.prefill(ELK, **HIDING))
     assert await is_all_erased(office.rig.store)
@@ -257,6 +272,35 @@ async def test_the_retry_of_a_hide_finishes_failing_them(office: Office) -> None
     await impatient.call("POST", "/v1/sessions", 504, **request)
     await office.user.call("POST", "/v1/sessions", 201, **request)
     assert await office.failed(waiting) == [True]
+
+
+async def test_the_write_that_saves_a_hide_withdraws_all_that_waits_by_then(office: Office) -> None:
+    """So it makes no difference if its gateway dies just afterwards."""
+    store, create = office.rig.store, office.user.create
+    sessions, failed = [await create(text, matter="Sale") for text in (ELK, FULL)], []
+    save = store.sessions.create
+
+    async def noting(new: Any, **options: Any) -> Any:
+        saved = await save(new, **options)
+        failed[:] = await office.failed(*sessions)
+        return saved
+
+    store.sessions.create = noting
+    async with held_up(office, create(ELK, **HIDING)) as hide:
+        sessions += [await create(text, matter="Sale") for text in (ELK, FULL)]
+    await hide
+    assert failed == [True, False, True, False]
+
+
+@pytest.mark.parametrize("mask", [None, True])
+async def test_a_request_that_is_overtaken_by_the_first_hide_of_its_kin_heeds_it(
+    office: Office, mask: bool | None
+) -> None:
+    root = await office.user.create(ELK)
+    step = await office.user.create(parent=root, matter="Sale")
+    async with held_up(office, office.user.create(ELK, parent=root, mask=mask)) as request:
+        await office.user.create(parent=step, mask={"hide": ["elk"]})
+    assert await office.got(await request) == "The [Name 1] deal"
 
 
 async def test_a_rule_fails_her_unstarted_sessions_that_are_not_masked(office: Office) -> None:

@@ -1,18 +1,19 @@
 """How far a release or a Hide reaches among related drafts and lines of a batch."""
 
+import random
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
-from unittest.mock import AsyncMock
 
 import pytest
 
+from enbanc.domain.session import NewSession
 from enbanc.gateway.masking.masker import Masker
-from enbanc.gateway.masking.withdrawing import Withdrawals
 from enbanc.gateway.reading import retention
 from tests.gateway.batches.desk import line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.page.test_instructions import serve_chat
+from tests.gateway.rig import until
 from tests.store.test_terms import is_all_erased
 
 NAME, ELK, HIDE = "Quillon Widgets Ltd", "The elk deal", {"hide": ["elk"]}
@@ -131,21 +132,31 @@ async def test_a_later_hide_binds_all_that_grows_from_the_same_draft(
         assert "elk" not in await office.sent(ELK, parent=root)
 
 
-async def test_the_write_that_saves_a_hide_withdraws_what_waits(
-    office: Office, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("route", ["cancel", "hanging up"])
+async def test_stopping_a_session_with_no_token_withdraws_her_prefills_that_wait(
+    office: Office, route: str
 ) -> None:
-    waiting = [await office.user.create(text, matter="Sale") for text in (ELK, "The fee")]
-    monkeypatch.setattr(Withdrawals, "after_hide", AsyncMock())  # As if the gateway died after the write.
-    await office.user.create(ELK, matter="Sale", mask=HIDE)
-    assert await office.failed(*waiting) == [True, False]
+    theirs = await (await office.rig.client("Grace")).call("POST", "/v1/prefills", 201, json={"prompt": ELK})
+    begun, waiting = await office.user.create(ELK), await office.user.create(ELK)
+    await office.write([begun])
+    prefills = [await office.prefill(ELK), await office.prefill("Another layout of the elk deal")]
+    for harmless in begun, await office.prefill(ELK):
+        await office.user.call("POST", f"/v1/sessions/{harmless}/cancel")
+    assert not any(await office.failed(*prefills))
+    if route == "cancel":
+        draft = await office.user.create(f"{ELK} closes")
+        prefills.append(await office.prefill(ELK))  # The draft overtook it.
+        await office.user.call("POST", f"/v1/sessions/{draft}/cancel")
+    else:
+        body = {"model": "enbanc", "prompt": f"{ELK} closes", "stream": True}
+        async with office.user.request("POST", "/v1/completions", json=body) as answer:
+            answer.close()
+        await until(lambda: all_failed(office, prefills))
+    assert await office.failed(*prefills, theirs["id"], waiting) == [True] * len(prefills) + [False] * 2
 
 
-async def test_stopping_a_session_withdraws_only_the_earlier_prefills_of_its_text(office: Office) -> None:
-    its, other = await office.prefill(ELK), await office.prefill("The fee")
-    draft = await office.user.create(f"{ELK} closes")
-    later = await office.prefill(ELK)
-    await office.user.call("POST", f"/v1/sessions/{draft}/cancel")
-    assert await office.failed(its, other, later) == [True, False, False]
+async def all_failed(office: Office, sessions: list[str]) -> bool:
+    return all(await office.failed(*sessions))
 
 
 async def test_only_its_user_finds_a_prefill_by_its_key(office: Office) -> None:
@@ -157,7 +168,6 @@ async def test_only_its_user_finds_a_prefill_by_its_key(office: Office) -> None:
 
 
 @pytest.mark.parametrize("way", ["unmasked step", "step in a matter", "root in a matter", "second source"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-61: its family has another stem")
 async def test_a_later_hide_binds_across_any_step(office: Office, way: str) -> None:
     create = office.user.create
     source = root = await create(ELK, matter="Sale" * (way == "root in a matter"))
@@ -172,6 +182,51 @@ async def test_a_later_hide_binds_across_any_step(office: Office, way: str) -> N
     assert "elk" not in await office.sent(ELK, parent=source, mask=True)
 
 
+@pytest.mark.parametrize("seed", range(2))
+async def test_a_hide_with_no_matter_binds_all_that_shares_an_ancestor_with_it(
+    office: Office, seed: int
+) -> None:
+    draw, firsts, hides = random.Random(seed), dict[str, set[int]](), dict[str, set[int]]()
+    terms = ["elk", "kite", "heron", "otter", "stoat", "wren", "vole", "newt"]
+    for number in range(24):
+        sources = draw.sample(list(firsts), draw.choice([1, 1, 1, 1, 2]) * (number > 3))
+        grew_from = set[int]().union(*(firsts[each] for each in sources)) or {number}
+        matter, mask = draw.choice(["", f"Sale {number}"]), draw.choice([None, False, True])
+        if number % 3 == 2:
+            matter, mask = "", {"hide": [terms[number // 3]]}
+        links = dict(zip(("parent", "mask_like"), sources, strict=False))
+        draft = await office.user.create(f"Draft {number}", matter=matter, mask=mask, **links)
+        firsts[draft] = grew_from
+        hides |= {terms[number // 3]: grew_from} if number % 3 == 2 else {}
+    for draft, grew_from in firsts.items():
+        body = {"prompt": ", ".join(terms), "parent": draft}
+        sent = (await office.user.call("POST", "/v1/masks", json=body))["prompt"]
+        assert [term for term in terms if hides[term] & grew_from and term in sent] == []
+
+
+async def test_alternatives_share_the_hides_of_their_continuations(office: Office) -> None:
+    first, second = [await office.user.create(ELK, seed=seed, mask=True) for seed in range(2)]
+    await office.user.create(ELK, parent=first, mask=HIDE)
+    assert "elk" not in await office.sent(ELK, parent=second)
+
+
+async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(office: Office) -> None:
+    sessions = office.rig.store.sessions
+    step = root = await office.user.create(ELK)
+    for text in "Second", "Third":
+        fields = {name: getattr(await sessions.get(root), name) for name in NewSession.__struct_fields__}
+        step = (await sessions.create(NewSession(**fields | {"parent": step, "prompt_text": text})))[0].id
+    await office.user.create(ELK, parent=step, mask=HIDE)
+    assert "elk" not in await office.sent(ELK, parent=root)
+
+
+async def test_a_hide_with_no_matter_withdraws_its_kin_that_wait_in_a_matter(office: Office) -> None:
+    root = await office.user.create("The deal")
+    kin, stranger = [await office.user.create(ELK, matter="Sale", parent=each) for each in (root, None)]
+    await office.user.create(parent=root, mask=HIDE)
+    assert await office.failed(kin, stranger) == [True, False]
+
+
 async def test_cancelling_a_response_withdraws_the_prefill_of_its_text(
     office: Office, tmp_path: Path
 ) -> None:
@@ -182,7 +237,6 @@ async def test_cancelling_a_response_withdraws_the_prefill_of_its_text(
     assert await office.failed(prefill) == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-63: its write does not check its kin")
 async def test_a_request_under_way_heeds_a_hide_in_a_branch(
     office: Office, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -199,7 +253,6 @@ async def test_a_request_under_way_heeds_a_hide_in_a_branch(
     assert "elk" not in await office.sent(ELK, parent=root)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-62: their first 1,000 characters differ")
 async def test_stopping_a_session_withdraws_a_short_prefill_with_other_last_words(office: Office) -> None:
     prefill = await office.prefill(f"{ELK}\n\nShorten it")
     draft = await office.user.create(f"{ELK}\n\nSoften it")

@@ -23,7 +23,8 @@ from enbanc.masking.match.hiding import OWN, Hidden, Source, hide
 from enbanc.masking.match.matching import Effort
 from enbanc.masking.match.parties import ShortForms
 from enbanc.store import Damaged, Store
-from enbanc.store.tables.families import branch_of, kin_of
+from enbanc.store.database import Statement
+from enbanc.store.tables.families import kin_of, no_later_choice
 from enbanc.store.tables.scopes import Change, Choice, Remembered, Scope, is_matter, matter_key, new_family
 
 Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
@@ -49,6 +50,8 @@ class Context:
     """The scopes of its sources, nearest first."""
     kin: list[str] = field(default_factory=list)
     """The other families that grew from the same drafts as its sources. Only their Hides count."""
+    kin_guard: Statement | None = None
+    """It holds until she next makes a choice in any of those, or in a new one."""
     read: Remembered = field(default_factory=lambda: Remembered(0, 0, {}))
     """All those, as they last were."""
     progress: Progress = field(default_factory=Progress)
@@ -82,12 +85,14 @@ class Context:
         """The terms that are hidden in its next prompt whatever that has."""
         return self.detected | self.sources.found | self.names_in([*self.further, self.own])
 
-    def revisions(self, *, choosing: bool = False) -> dict[str, int | None]:
-        """Of the scopes that its sessions refer to."""
+    def change(self, choices: list[Choice] | None = None, detected: Mapping[str, str] = {}) -> Change:
+        """What its sessions refer to, and do to its own scope."""
         is_stored = is_matter(self.own) or self.own in self.sources.scopes or self.scope(self.own).revision
         continues = self.sources.families and self.masked
-        names = [self.own] * bool(is_stored or choosing or continues) + self.further
-        return {name: None if self.mask is False else self.scope(name).revision for name in names}
+        names = [self.own] * bool(is_stored or choices or continues) + self.further
+        revisions = {name: None if self.mask is False else self.scope(name).revision for name in names}
+        revisions |= dict.fromkeys(sorted(self.sources.origins))
+        return Change(revisions, choices, detected, self.kin_guard, self.sources.sessions)
 
     def chosen(self, forms: ShortForms) -> Choices:
         """The choices of its scopes, with all that it changes."""
@@ -106,8 +111,7 @@ class Context:
         choices = self.released()
         choices.hide(map(str.strip, self.asked.hide))
         choices.terms(())  # It refuses too many.
-        changed = choices.changed()
-        return Change(self.revisions(choosing=bool(changed)), changed)
+        return self.change(choices.changed())
 
     def released(self) -> Choices:
         """The choices of its scopes, once its releases are made."""
@@ -120,7 +124,9 @@ class Context:
 
     def agrees_with(self, change: Change) -> bool:
         """Whether nothing new has been read since that was drawn up."""
-        return all(self.scope(name).revision == revision for name, revision in change.revisions.items())
+        return change.guard == self.kin_guard and all(
+            revision in (None, self.scope(name).revision) for name, revision in change.revisions.items()
+        )
 
 
 class Masked(NamedTuple):
@@ -147,7 +153,7 @@ class Masker:
         if any(read.counted_in(asked.seen_for(term)) > read.counted for term in asked.release):
             raise RequestError("mask.seen must be a version that POST /v1/masks gave you", "mask")
         if own == family and asked.release and (await asyncio.to_thread(context.released)).changed():
-            context.own, context.further = branch_of(family), theirs
+            context.own, context.further = new_family(), theirs
             await self.refresh(context)
         return context
 
@@ -155,8 +161,7 @@ class Masker:
         if context.mask is False:
             return
         scopes, sources = {context.own, *context.further}, context.sources
-        families = [*sources.families, *(each for each in sources.scopes if not is_matter(each))]
-        kin = await kin_of(self._store.database, context.user, families)
+        kin = await kin_of(self._store.database, context.user, sources.origins)
         read = await self._store.scopes.read(context.user, {*scopes, *kin}, scopes)
         if not read.scopes.keys() >= set(sources.scopes):
             # If a source is still there after the read, its scopes must have been too.
@@ -164,6 +169,9 @@ class Masker:
                 raise no_such_parent()
             raise Damaged(f"choices of user {context.user} are missing")
         context.read, context.kin = read, [each for each in kin if each not in scopes]
+        if sources.origins:
+            latest = max(kin.values(), default=0)
+            context.kin_guard = no_later_choice(context.user, sorted(sources.origins), latest)
 
     async def detect(
         self, new: NewSession, request: SessionRequest, progress: Progress, known: Mapping[str, str] = {}
@@ -215,8 +223,7 @@ class Masker:
                 # Those that it has are written too, since its last draft may be deleted meanwhile.
                 found = _to_remember({**source.found, **kinds}, hidden.occurring, detected[0], forms)
                 _require_room(own.detected, found, forms)
-            changed = choices.changed()
-            return hidden, terms, Change(context.revisions(choosing=bool(changed)), changed, found)
+            return hidden, terms, context.change(choices.changed(), found)
 
         try:
             hidden, terms, change = await asyncio.to_thread(work)
@@ -253,7 +260,7 @@ class Masker:
 def unmasked(new: NewSession, context: Context) -> Masked:
     """It hides nothing, but passes on to its continuations all that its sources hide."""
     hidden = {term: kind for line in context.sources.lines.values() for term, kind in line.hidden.items()}
-    return Masked(replace(new, absent_names=tuple(hidden.items())), Change(context.revisions()))
+    return Masked(replace(new, absent_names=tuple(hidden.items())), context.change())
 
 
 def _require_room(held: Mapping[str, str], more: Mapping[str, str], forms: ShortForms) -> None:

@@ -13,7 +13,7 @@ from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking import choices
 from enbanc.gateway.masking.choices import Line
 from enbanc.masking.match.placeholders import kind_of
-from enbanc.store.tables.families import family_of
+from enbanc.store.tables.families import family_of, is_origin
 from enbanc.store.tables.scopes import digest, is_matter, matter_key
 
 _MOST_SCOPES = 1000
@@ -40,11 +40,16 @@ class Sources:
     """Of them all, nearest first."""
     families: list[str] = field(default_factory=list)
     """Of those with no matter, nearest first. They need not be stored yet."""
+    origins: set[str] = field(default_factory=set)
+    """Of the first drafts that they grew from."""
     lines: dict[tuple[str, ...], Line] = field(default_factory=dict)
     """Sources with the same matter and scopes are of one line."""
 
     def add(self, draft: Transcript, scopes: Sequence[str], tokenizer: Tokenizer) -> None:
+        """`scopes` includes its origins."""
         session = draft.session
+        self.origins.update(filter(is_origin, scopes))
+        scopes = [each for each in scopes if not is_origin(each)]
         self.sessions.append(session.id)
         self.scopes = list(dict.fromkeys([*self.scopes, *scopes]))
         if not session.matter:
@@ -90,8 +95,10 @@ class Sources:
         choices.require_few(
             sum(len(x.scopes) + len(x.hidden) + len(x.released) for x in self.lines.values()) // _LINES_A_TERM
         )
-        if len(self.scopes) >= _MOST_SCOPES:
-            message = f"a session can descend from {_MOST_SCOPES:,} matters and families; send its text anew"
+        if max(len(self.scopes), len(self.origins)) >= _MOST_SCOPES:
+            message = (
+                f"a session can descend from {_MOST_SCOPES:,} matters or first drafts; send its text anew"
+            )
             raise RequestError(message, "mask")
 
 

@@ -82,7 +82,6 @@ async def retrieve(request: web.Request) -> web.StreamResponse:
 async def cancel(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     await gateway.sessions.cancel(user, request.match_info["id"])
-    await gateway.intake.withdrawals.after_stop(await gateway.sessions.get(user, request.match_info["id"]))
     return await _as_stored(request, user)
 
 

@@ -9,7 +9,7 @@ from contextlib import aclosing, asynccontextmanager, contextmanager
 from enbanc.config import GatewayConfig
 from enbanc.domain.events import Queued, Reading
 from enbanc.domain.request import RequestError
-from enbanc.domain.session import Detail, Session, Transcript
+from enbanc.domain.session import PREFILL, Detail, Session, Transcript
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.http.replies import ApiError, no_such_session
@@ -21,6 +21,7 @@ from enbanc.store.tables import deleters
 
 Events = AsyncGenerator[Event, None]
 MOST_STREAMS_PER_USER = 4000
+_STOPPED = "it had not started when you stopped a session that had no token either"
 
 
 class SessionService:
@@ -91,9 +92,20 @@ class SessionService:
         return stream.feed(transcript.tokens).text + ("" if transcript.session.open else stream.held)
 
     async def cancel(self, user: User, session_id: str) -> None:
-        if (await self.get(user, session_id)).open:
+        session = await self.get(user, session_id)
+        await self.withdraw_prefills(session)  # First, or they would take its place.
+        if session.open:
             await self._store.sessions.cancel(session_id)
             self.closed(session_id)
+
+    async def withdraw_prefills(self, stopped: Session) -> None:
+        """If it has no token, the firms may lack its text, which any of her prefills that wait may have."""
+        if stopped.count or stopped.id.startswith(PREFILL):
+            return
+        unstarted = self._store.unstarted
+        if waiting := [name for name in await unstarted.of([stopped.user]) if name.startswith(PREFILL)]:
+            for name in await unstarted.fail(waiting, _STOPPED):
+                self.closed(name)
 
     async def delete(self, session_id: str) -> None:
         """Erase a session, whoever owns it. What goes with it goes first, so that a retry finds the rest."""

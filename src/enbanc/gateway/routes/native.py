@@ -138,9 +138,7 @@ async def cancel(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], await caller(request)
     view = _viewer(request)
     await gateway.sessions.cancel(user, request.match_info["id"])
-    stopped = await _read(request, request.match_info["id"])
-    await gateway.intake.withdrawals.after_stop(stopped.session)
-    return reply(await view(stopped))
+    return reply(await view(await _read(request, request.match_info["id"])))
 
 
 @routes.delete(_SESSION)

@@ -18,7 +18,6 @@ from weakref import WeakValueDictionary
 from msgspec.structs import asdict, replace
 
 from enbanc.config import GatewayConfig
-from enbanc.domain.masks import Terms
 from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
 from enbanc.domain.session import HOLDER, PREFILL, NewSession, Session
 from enbanc.domain.turn import today
@@ -31,8 +30,7 @@ from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.forgotten import require_told
 from enbanc.gateway.masking.masker import Context
-from enbanc.gateway.masking.sources import named_by
-from enbanc.gateway.masking.withdrawing import Withdrawals
+from enbanc.gateway.masking.withdrawing import Looks, Withdrawals
 from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
@@ -132,7 +130,6 @@ class Intake:
         session, created = (earlier, False) if earlier else (await self._start(asker, lambda _: [request]))[0]
         if not created:
             idempotency.require_same(request, session)
-            await self._withdraw_for(session, request)  # The first attempt may have ended before this.
         return session, created
 
     async def start_all(self, asker: Asker, ask: Ask) -> list[Session]:
@@ -145,14 +142,13 @@ class Intake:
         assert line and context
         new = holder(user.id, (await self._catalog.current()).id, request.matter.strip())
         create = partial(self._store.sessions.create, new, session_id=HOLDER + line.session(0))
+        looks = Looks()
         while True:
             change = await asyncio.to_thread(context.hiding)
-            due, failing = await self.withdrawals.before_hide(context)
+            withdrawing = await self.withdrawals.before_hide(context, looks)
             with contextlib.suppress(Outdated):
-                conditions = Conditions(change=change, guard=line.guard)
-                session, _ = await create(conditions=conditions, beside=failing)
-                await self._note_withdrawn(due)
-                return await self._withdraw_for(session, request)
+                await create(conditions=Conditions(change=change, guard=line.guard), beside=withdrawing)
+                return await self._note_withdrawn(looks.due)
             await self._drafts.masker.refresh(context)
 
     async def preview(
@@ -235,7 +231,6 @@ class Intake:
             started = await self._save(asker, drafts, context, digest, sent)
             for _ in started:
                 self._metrics.start_seconds.observe((time.monotonic() - began) / len(started))
-            await self._withdraw_for(started[0][0], asked[0])
         except BaseException as error:
             if sent and not (asker.idempotency_key or asker.line):  # Nobody will ever ask for these sessions.
                 undoing = self._errand(self._undo(sent[-1], asker))
@@ -258,7 +253,7 @@ class Intake:
                 await stack.enter_async_context(self._admitted(asker, *each))
                 for each in zip(ids, news, strict=True)
             ]
-            due, failing = await self.withdrawals.before_hide(context) if context else ([], [])
+            await self.withdrawals.before_hide(context, looks := Looks(ids))  # It may take long.
             await stack.enter_async_context(self._turn(news, change))
             while True:
                 news, change = await self._finish(drafts, context)
@@ -273,7 +268,8 @@ class Intake:
                 conditions = Conditions(
                     True, asker.key_id, asker.deletions, change, guard, asker.user.masked_firms
                 )
-                sent[:] = [_Write(first, siblings, conditions, beside + failing)]
+                beside += await self.withdrawals.before_hide(context, looks)
+                sent[:] = [_Write(first, siblings, conditions, beside)]
                 try:
                     started = await self._send(sent[0], asker)
                     break
@@ -284,7 +280,7 @@ class Intake:
                         await self._drafts.masker.refresh(context)
                     if not first.new.masking:
                         await self._require_still_unmasked(asker, context)
-        await self._note_withdrawn(due)
+        await self._note_withdrawn(looks.due)
         return started
 
     async def _finish(
@@ -322,11 +318,6 @@ class Intake:
     async def _note_withdrawn(self, due: list[str]) -> None:
         if due:
             await outwait(partial(self.withdrawals.after_write, due), self._config.store_wait_s)
-
-    async def _withdraw_for(self, session: Session, request: SessionRequest) -> None:
-        if isinstance(request.mask, Terms) and request.mask.hide:
-            withdraw = partial(self.withdrawals.after_hide, session, request.mask.hide, named_by(request))
-            await outwait(withdraw, self._config.store_wait_s)
 
     @contextlib.asynccontextmanager
     async def _turn(self, news: list[NewSession], change: Change | None) -> AsyncIterator[None]:

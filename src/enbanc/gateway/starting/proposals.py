@@ -20,7 +20,7 @@ from enbanc.domain.request import (
     resolve_tidied,
     tidied,
 )
-from enbanc.domain.session import Detail, NewSession
+from enbanc.domain.session import Detail, NewSession, Session
 from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
@@ -31,6 +31,7 @@ from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
 from enbanc.store import Store, StoreError, User
 from enbanc.store.tables.deleters import Deleters, tag_of
+from enbanc.store.tables.families import is_origin, origin_of
 from enbanc.store.tables.scopes import Change
 
 Finished = tuple[NewSession, Change | None]
@@ -145,8 +146,17 @@ class Drafts:
                 if name in referred:
                     raise no_such_answer(name)
                 raise no_such_parent("mask_like" if name == request.mask_like else "parent")
+            if not any(map(is_origin, scopes[name])):
+                scopes[name] += await self._origins(draft.session)
             sources.add(draft, scopes[name], (await self._catalog.get(draft.session.roster)).tokenizer)
         return sources
+
+    async def _origins(self, session: Session) -> set[str]:
+        """Of one that has none saved: a first draft, or a continuation from before schema 8."""
+        first = session
+        while first.parent and (parent := await self._store.sessions.get(first.parent, Detail.TEXT)):
+            first = parent
+        return {origin_of(session), origin_of(first)}
 
     def _resolve(
         self, user: User, request: SessionRequest, entry: Entry, to_mask: bool

@@ -109,6 +109,10 @@ class Takeover:
 
     async def _end(self, sessions: list[str], gateway: str) -> None:
         await self._table.end(sessions, gateway)
-        for name, (_, reason, _) in (await self._store.sessions.progress(sessions)).items():
-            if reason == "cancelled":
-                self._sessions.closed(name)
+        progress = await self._store.sessions.progress(sessions)
+        cancelled = [name for name, each in progress.items() if each.finish_reason == "cancelled"]
+        for name in cancelled:
+            self._sessions.closed(name)
+        unstarted = [name for name in cancelled if not progress[name].tokens]
+        for session in await self._store.sessions.get_many(unstarted[:1]) if unstarted else ():
+            await self._sessions.withdraw_prefills(session)

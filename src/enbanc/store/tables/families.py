@@ -1,26 +1,51 @@
-"""The scopes of drafts with no matter. Those that grew from one draft have names that start alike."""
+"""The scopes of drafts with no matter, and which of them are kin.
+
+Every continuation refers to the *origins* of its sources: an empty scope for each first draft that it grew
+from, by whatever steps. Families are kin if their sessions refer to the same origin.
+"""
 
 from collections.abc import Iterable
 
-from enbanc.store.database import Batch, Database, same
-from enbanc.store.tables.scopes import digest, new_family
+from enbanc.domain.session import Session
+from enbanc.store.database import Batch, Database, Statement, same
+from enbanc.store.tables.scopes import digest
 
-_STEM = 12
+_ORIGIN = "origin-"
+_KIN = f"""FROM {{batch}} CROSS JOIN session_scopes AS w CROSS JOIN session_scopes AS k
+           LEFT JOIN scopes AS s ON {same("s.user_id", "$1")} AND {same("s.scope", "k.scope")}
+           WHERE {same("w.user_id", "$1")} AND {same("w.scope", "batch.id")}
+           AND {same("k.session_id", "w.session_id")} AND substr(k.scope, 1, 1) <> '\t'"""
+_REVISION = "coalesce(s.revision, k.revision)"
+"""A family whose row is lost is still found, so that reading it shows the damage."""
 
 
 def family_of(session: str) -> str:
     """That of a session which has no scope. Its continuations found it."""
-    return digest(session)[: 2 * _STEM]
+    return digest(session)[:24]
 
 
-def branch_of(family: str) -> str:
-    return family[:_STEM] + new_family()[_STEM:]
+def origin_of(first: Session) -> str:
+    """It goes by the words, so other seeds and alternatives of a first draft have the same one."""
+    return _ORIGIN + digest([turn.content for turn in first.messages] or [first.prompt_text])
 
 
-async def kin_of(database: Database, user: str, families: Iterable[str]) -> list[str]:
-    """The families with any choice that grew from the same drafts as these."""
-    stems = [(stem,) for stem in {each[:_STEM] for each in families}]
-    sql = f"""SELECT s.scope FROM {{batch}} CROSS JOIN scopes AS s WHERE {same("s.user_id", "$1")}
-              AND s.scope BETWEEN batch.id AND batch.id || 'g' AND s.revision > 0 ORDER BY s.scope"""
-    rows = await database.read(sql, user, batch=Batch("id TEXT", stems)) if stems else ()
-    return [scope for (scope,) in rows]
+def is_origin(scope: str) -> bool:
+    return scope.startswith(_ORIGIN)
+
+
+async def kin_of(database: Database, user: str, origins: Iterable[str]) -> dict[str, int]:
+    """The revision of each family that has a choice and one of these origins."""
+    sql = f"SELECT k.scope, max({_REVISION}) {_KIN} AND {_REVISION} > 0 GROUP BY k.scope ORDER BY k.scope"
+    batch = _ids(origins)
+    rows = await database.read(sql, user, batch=batch) if batch.rows else ()
+    return {row[0]: row[1] for row in rows}
+
+
+def no_later_choice(user: str, origins: Iterable[str], revision: int) -> Statement:
+    """A guard for a write that was drawn up from kin of at most that revision."""
+    sql = f"SELECT 1 WHERE NOT EXISTS (SELECT 1 {_KIN} AND {_REVISION} > $2)"
+    return Statement(sql, (user, revision), _ids(origins), guard=True)
+
+
+def _ids(names: Iterable[str]) -> Batch:
+    return Batch("id TEXT", [(name,) for name in names])

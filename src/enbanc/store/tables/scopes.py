@@ -89,6 +89,10 @@ class Change(NamedTuple):
     choices: Sequence[Choice] | None = None
     """All that the first has afterwards. None leaves them as they are."""
     detected: Mapping[str, str] = {}
+    guard: Statement | None = None
+    """For what else it was masked by."""
+    sources: Sequence[str] = ()
+    """The sessions whose words it has."""
 
 
 _decode = msgspec.msgpack.Decoder(tuple[Choice, ...]).decode
@@ -210,6 +214,7 @@ def _changing(user: str, scope: str, change: Change) -> list[Statement]:
                     (SELECT 1 FROM {_JOINED} WHERE s.scope IS NULL OR s.revision <> batch.revision)"""
     known = [each for each in change.revisions.items() if each[1] is not None]
     statements = [Statement(unchanged, (user,), Batch("id TEXT, revision BIGINT", known), True)] * bool(known)
+    statements += [change.guard] if change.guard else []
     own = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
     if change.choices is not None:
         save = f"UPDATE scopes SET revision = {_COUNT} + 1, choices = $3 WHERE {own}"

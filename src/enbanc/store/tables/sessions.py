@@ -83,6 +83,8 @@ class Progress(NamedTuple):
 
 _NAMES_ONLY = "_names"
 """Ends the id of a holder that has no Hide. It keeps a prefill's detected names for the prefill's hour."""
+_HELD_FOR = "held-for-"
+"""With a session's id, an empty scope. A holder with no matter has one for each source of its prefill."""
 _ALWAYS, _PLAIN = Conditions(), Ticket()
 
 
@@ -340,12 +342,17 @@ class Sessions:
 
         A prefill takes its own holder. A draft takes all her prefills, which may have its prompt, and its
         matter's earlier holders. Their Hides then last as long as any other draft of that matter.
+        A holder with no matter goes with the last of its prefill's sources.
         """
         if session.startswith(PREFILL):
             goes = f"replace(p.id, '{_NAMES_ONLY}', '') = '{HOLDER}' || substr(s.id, {len(PREFILL) + 1})"
         else:
             due = f"p.number + 0 < s.number OR p.id LIKE '%{_NAMES_ONLY}'"
             goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND ({due})"
+            held_for = f"""FROM session_scopes AS w CROSS JOIN sessions AS o
+                           WHERE {same("w.session_id", "p.id")}
+                           AND {same("o.id", f"substr(w.scope, {len(_HELD_FOR) + 1})")}"""
+            goes += f" OR (SELECT min(o.id) = s.id AND max(o.id) = s.id {held_for})"
         rows = await self._database.read(
             f"""SELECT p.id FROM sessions AS s CROSS JOIN sessions AS p WHERE {same("s.id", "$1")}
                 AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
@@ -501,18 +508,21 @@ def _joining(
 
 
 def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:
-    """A prefill is erased unasked, so a holder keeps the Hides that it makes in a matter."""
+    """A prefill is erased unasked, so a holder keeps the Hides that it makes for a matter or its sources."""
     hides = change and any(each.hidden_at == terms.NEW for each in change.choices or ())
-    if not (new.matter and change and (hides or change.detected)):
+    if not (change and (new.matter or change.sources) and (hides or change.detected)):
         return []
+    scopes = [terms.matter_key(new.matter)]
+    if not new.matter:
+        scopes = [*change.revisions, *(_HELD_FOR + each for each in change.sources)]
     name = HOLDER + prefill.removeprefix(PREFILL) + _NAMES_ONLY * (not hides)
     same_in_both = "created_at, minute, roster, user_id, matter"
     sql = f"""INSERT INTO sessions (id, request, scopes, finish_reason, matter_key, {same_in_both})
-              SELECT $2, $3, matter_key, 'stop', matter_key, {same_in_both}
+              SELECT $2, $3, $4, 'stop', matter_key, {same_in_both}
               FROM sessions WHERE {same("id", "$1")}"""
     content = msgspec.msgpack.encode(holder(new.user, new.roster, new.matter))
-    scopes = [terms.matter_key(new.matter)]
-    return [Statement(sql, (prefill, name, content)), *terms.referring(name, new.user, scopes, None)]
+    saving = Statement(sql, (prefill, name, content, ",".join(scopes)))
+    return [saving, *terms.referring(name, new.user, scopes, None)]
 
 
 def new_id() -> str:

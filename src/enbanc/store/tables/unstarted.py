@@ -1,30 +1,49 @@
 """The open sessions that have no token yet, whose prompts may not have reached the firms."""
 
 from collections.abc import Collection
+from typing import NamedTuple
 
-from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, rechecked, same
+from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Statement, rechecked, same
+
+_REACHED = f"""SELECT s.id FROM live CROSS JOIN sessions AS s
+               WHERE live.user_id = $1 AND live.count = 0 AND {same("s.id", "live.id")}
+               AND ($2 AND s.matter = '' OR s.id IN (SELECT id FROM {{batch}} WHERE kind = 'source')
+                    OR replace(s.scopes, $3, '') <> s.scopes
+                    OR EXISTS (SELECT 1 FROM session_scopes AS w WHERE {same("w.session_id", "s.id")}
+                               AND w.scope || '' IN (SELECT id FROM {{batch}} WHERE kind = 'origin')))
+               AND s.id NOT IN (SELECT id FROM {{batch}} WHERE kind = 'known')"""
+
+
+class Reach(NamedTuple):
+    """The sessions that a Hide binds: those of its scope and of these origins, and its sources.
+
+    Nothing need link drafts with no matter, so if there are sources, any of those may be of their line.
+    """
+
+    user: str
+    scope: str
+    origins: Collection[str]
+    sources: Collection[str]
+
+    def beyond(self, known: Collection[str]) -> Statement:
+        """Finds those that wait, apart from the `known`."""
+        kinds = {"origin": self.origins, "source": self.sources, "known": known}
+        batch = Batch("id TEXT, kind TEXT", [(name, kind) for kind in kinds for name in kinds[kind]])
+        return Statement(_REACHED, (self.user, bool(self.sources), self.scope), batch)
+
+    def only(self, known: Collection[str]) -> Statement:
+        """A guard that no other waits."""
+        others = self.beyond(known)
+        return others._replace(sql=f"SELECT 1 WHERE NOT EXISTS ({others.sql})", guard=True)
 
 
 class Unstarted:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def before(self, session: str, sources: Collection[str]) -> list[str]:
-        """Those saved before it that its Hides reach, oldest first."""
-        rows = await self._database.read(
-            f"""SELECT s.id, s.matter, s.scopes, later.scopes FROM sessions AS later CROSS JOIN live
-                CROSS JOIN sessions AS s WHERE {same("later.id", "$1")} AND live.user_id = later.user_id
-                AND live.count = 0 AND live.number < later.number AND {same("s.id", "live.id")}
-                ORDER BY live.number""",
-            session,
-        )
-        return [row[0] for row in rows if _is_reached(row, row[3].split(",")[0], sources)]
-
-    async def reached_from(self, user: str, scope: str, sources: Collection[str]) -> list[str]:
-        """`before`, for a session of that scope which is yet to be saved."""
-        sql = f"""SELECT s.id, s.matter, s.scopes FROM live CROSS JOIN sessions AS s WHERE live.user_id = $1
-                  AND live.count = 0 AND {same("s.id", "live.id")} ORDER BY live.number"""
-        return [row[0] for row in await self._database.read(sql, user) if _is_reached(row, scope, sources)]
+    async def within(self, reach: Reach, known: Collection[str]) -> list[str]:
+        sql, arguments, batch, _ = reach.beyond(known)
+        return [name for (name,) in await self._database.read(sql, *arguments, batch=batch)]
 
     async def of(self, users: Collection[str]) -> list[str]:
         sql = "SELECT id FROM live WHERE user_id IN (SELECT id FROM {batch}) AND count = 0 ORDER BY number"
@@ -41,12 +60,6 @@ def failing(sessions: Collection[str], failure: str) -> Statement:
     sql = f"""UPDATE live SET finish_reason = 'failed', failure = $1
               WHERE {rechecked("id IN (SELECT id FROM {batch})")} AND count = 0 RETURNING id"""
     return Statement(sql, (failure,), _ids(sessions))
-
-
-def _is_reached(row: Row, scope: str, sources: Collection[str]) -> bool:
-    """Nothing need link drafts with no matter, so if there are sources, any of those may be of their line."""
-    name, matter, scopes = row[0], row[1], row[2]
-    return bool(name in sources or (sources and not matter) or (scope and scope in scopes.split(",")))
 
 
 def _ids(names: Collection[str]) -> Batch:
