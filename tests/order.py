@@ -1,6 +1,6 @@
 """The order in which tests are dealt to processes: the longest first, so that none starts last.
 
-A file's tests stay in one process, where they share fixtures, unless they are listed in `APART`.
+A file's tests stay in one process, where they share fixtures, unless they are listed in `APART` or `SHARES`.
 The seconds are rough, and only their order matters. A test that is missing here is merely run later.
 """
 
@@ -65,9 +65,12 @@ TOGETHER = {
     "replica/test_pages.py": 160,
     "replica/test_rejoining.py": 170,
     "store/test_connections.py": 200,
-    "store/test_restores.py": 400,
+    "store/test_restores.py": 130,
 }
-"""The seconds of a whole file."""
+"""The seconds of a whole file, or of one of its shares."""
+
+SHARES = {"store/test_restores.py": 6}
+"""Files with many short tests, and how many processes share them."""
 
 _HEAVY_S = 45
 """The guess for any other file with a heavy test."""
@@ -77,12 +80,12 @@ def deal(items: list[pytest.Item]) -> None:
     """Sort and group the tests for xdist's `--dist loadgroup --no-loadscope-reorder`."""
     heavy = {item.path for item in items if item.get_closest_marker("heavy")}
     seconds = {}
-    for item in items:
+    for place, item in enumerate(items):
         name = item.nodeid.removeprefix("tests/")
         if alone := [each for start, each in APART.items() if name.startswith(start)]:
             seconds[item] = alone[0]
         else:
             file = name.partition("::")[0]
             seconds[item] = TOGETHER.get(file, _HEAVY_S * (item.path in heavy))
-            item.add_marker(pytest.mark.xdist_group(file))
+            item.add_marker(pytest.mark.xdist_group(f"{file}-{place % SHARES.get(file, 1)}"))
     items.sort(key=seconds.__getitem__, reverse=True)
