@@ -107,13 +107,14 @@ def test_a_reading_that_advances_is_not_moved(monkeypatch):
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(9))
 def test_with_little_room_and_long_prompts_every_session_ends_with_the_right_text(seed):
     draw, asked = random.Random(seed), []
     lanes = Lanes(1 + seed % 3, servers=1 + seed % 2)
     for number in range(20):
         rig, size = draw.choice(lanes.rigs), draw.choice([5, 5, 60, 400, 1100, 3000])
-        asked.append((rig, begin(rig, str(number), size, draw.choice([5, 70]), user=number % 7)))
+        bulk = seed >= 6 and number % 7 > 1
+        asked.append((rig, begin(rig, str(number), size, draw.choice([5, 70]), user=number % 7, bulk=bulk)))
         lanes.play(draw.randrange(8))
     lanes.play(1500)
     assert [rig.written[str(at)] for at, (rig, _) in enumerate(asked)] == [
@@ -195,7 +196,7 @@ def test_a_contract_writes_for_twice_as_long_as_it_took_to_read(quick_turns):
 
 
 @pytest.mark.parametrize("count", [1, 3])
-def test_bulk_work_ends_no_turn_and_gets_room_after_the_lawyers(count, quick_turns):
+def test_bulk_work_ends_no_lawyers_turn_and_gets_room_after_the_lawyers(count, quick_turns):
     lanes = Lanes(count)
     first, clerk, second = (lanes.rigs[at % count] for at in range(3))
     begin(first, "first", 1500, 100, user=1)
@@ -221,16 +222,35 @@ def test_her_short_draft_does_not_put_her_contract_behind_every_newcomer():
     assert running(rig) == ["draft", "hers"]
 
 
-_RETAKEN = pytest.mark.xfail(strict=True, reason="STOP-73: the room goes back to whoever gave way")
-
-
-@pytest.mark.parametrize("second", [450, pytest.param(400, marks=_RETAKEN)])
+@pytest.mark.parametrize("second", [450, 400, 300])
 def test_a_users_second_contract_gets_a_turn_while_her_first_writes(second, quick_turns):
     rig = (lanes := Lanes(1)).rigs[0]
     for user, size in enumerate([500, 490, 400]):
         begin(rig, str(user), size, user=user)
         lanes.play(2)
     begin(rig, "second", second, 5, user=2)
+    lanes.play(140)
+    assert rig.written["second"]
+
+
+def test_her_contracts_take_turns_with_each_other_and_unseat_nobody_else(quick_turns):
+    rig = (lanes := Lanes(1)).rigs[0]
+    for user, size in enumerate([500, 490, 450]):
+        begin(rig, str(user), size, user=user)
+        lanes.play(2)
+    others = [rig.engine.states.entries[name] for name in "01"]
+    begin(rig, "second", 300, user=2)
+    lanes.play(50)
+    assert rig.written["second"]
+    assert [each.has_waited for each in others] == [False, False]
+
+
+def test_her_second_contract_gets_a_turn_although_somebody_else_always_waits(quick_turns):
+    rig = (lanes := Lanes(1)).rigs[0]
+    for name, size, user in [("a", 500, 0), ("b", 490, 1), ("first", 400, 2), ("c", 500, 3)]:
+        begin(rig, name, size, user=user)
+        lanes.play(2)
+    begin(rig, "second", 400, 5, user=2)
     lanes.play(140)
     assert rig.written["second"]
 
@@ -246,12 +266,29 @@ def test_a_users_own_short_draft_does_not_let_later_sessions_starve_her_contract
     assert rig.written["contract"]
 
 
-@pytest.mark.xfail(strict=True, reason="STOP-76: bulk work that borrows room never returns it to bulk work")
-def test_short_bulk_work_that_never_stops_coming_does_not_starve_a_bulk_contract(quick_turns):
-    rig = (lanes := Lanes(1)).rigs[0]
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_short_bulk_work_that_never_stops_coming_does_not_starve_a_bulk_contract(count, quick_turns):
+    rig = (lanes := Lanes(count)).rigs[0]
     for number in range(40):
-        begin(rig, str(number), 300, 20, user=2, bulk=True)
+        begin(lanes.rigs[-1 - number % max(count - 1, 1)], str(number), 300, 20, user=2, bulk=True)
         lanes.play(5)
         if number == 4:
             begin(rig, "contract", 1800, 5, user=1, bulk=True)
     assert rig.written["contract"]
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_bulk_contracts_take_turns_and_no_lawyer_waits_for_that(count, quick_turns):
+    lanes, asked = Lanes(count), {}
+    last = lanes.rigs[-1]
+    for user, name in enumerate("ab"):
+        asked[rig, name] = begin(rig := lanes.rigs[user % count], name, 1000, 70, user=user, bulk=True)
+        lanes.play(3)
+    for number in range(15):
+        begin(rig := lanes.rigs[number % count], str(number), 5, 20, user=3 + number)
+        lanes.play(4)
+        assert len(rig.written[str(number)]) >= 2
+    assert last.written["b"]
+    assert len(lanes.rigs[0].written["a"]) < 70
+    lanes.play(100)
+    assert [rig.written[name] for rig, name in asked] == [rig.expected(*x) for x in asked.values()]

@@ -35,11 +35,11 @@ class Claim(msgspec.Struct, frozen=True, tag=40):
     stuck: bool = False
     """Whether its roster has long lacked a firm. It then has only the room that no other lane wants."""
     lasting: _Count | None = None
-    """While its lease is `pressed`: what its homes would take there without those whose turns are over."""
+    """While anybody awaits room: what its homes would take there without those whose turns are over."""
     total: _Count = 0
     """Roughly, of all its open sessions. Its homes and copies at one server can come to no more."""
     bulk: bool = False
-    """Whether the session that is next is bulk work, which goes last and ends no turn."""
+    """Whether the session that is next is bulk work, which goes last and ends only bulk work's turns."""
 
 
 class Lease(msgspec.Struct, frozen=True, tag=41):
@@ -55,10 +55,16 @@ class Lease(msgspec.Struct, frozen=True, tag=41):
     ceiling: _Count
     """Beyond this its homes give way. It is `whole` unless the server is overfull."""
     pressed: bool = False
-    """Whether a session of some lane awaits room here."""
+    """Whether a lawyer's session of some lane awaits room here."""
     last: _Count = 0
     """The highest ticket that waits. A lane that starts a session takes a higher one."""
     suffices: bool = True
     """If it is `pressed`: whether ending turns would let the first waiter in, so that they must end."""
     loan: _Count = 0
     """Until then, what its homes may come to with sessions that give way as soon as that is so."""
+    bulk_opening: _Count | None = None
+    """While only bulk work awaits room here: its `opening`. Then `suffices` and `loan` are for it alone."""
+
+    def is_pressed(self, *, bulk: bool) -> bool:
+        """Whether the first who awaits room here is of that kind."""
+        return self.bulk_opening is not None if bulk else self.pressed

@@ -4,6 +4,7 @@ While each lane needs less than an even share, that is its lease, and nothing mo
 sessions keep their room, and those that wait get the rest in the order of their tickets. Room that is too
 small for the first is lent to the others, and turns end only once that lets the first in. The lowest ticket
 is first at every firm, so no two firms can keep room for each other's loser.
+While no lawyer waits, bulk work takes turns in the same way, and lawyers start as if it were not waiting.
 """
 
 from bisect import bisect_right
@@ -46,7 +47,9 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
         if taken() and taken() + claims[feed].wanted > fill:
             break
         granted[feed] = claims[feed].wanted
-    blocked = [feed for feed in waiting[len(granted) :] if not claims[feed].bulk]
+    blocked = waiting[len(granted) :]
+    blocked = [feed for feed in blocked if claims[feed].bulk == claims[blocked[0]].bulk]
+    pressed = any(not claims[feed].bulk for feed in blocked)
     lasting = sum(granted.values()) + sum(_lasting(held, claims[feed]) for feed, held in kept.items())
     suffices = not (blocked and lasting) or lasting + claims[blocked[0]].wanted <= fill
     loans, lent, free = dict.fromkeys(order, 0), 0, fill - taken()
@@ -56,15 +59,15 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
     keep(stuck=True)
     each = max(fill - taken(), 0) // max(len(granted), 1)
     for feed in granted:
-        behind = 0 if blocked else max(claims[feed].queued - claims[feed].wanted, 0)
+        is_rival = pressed or (blocked and claims[feed].bulk)
+        behind = 0 if is_rival else max(claims[feed].queued - claims[feed].wanted, 0)
         granted[feed] += min(each, kept[feed] // _GROWTH + behind)
     needs = {feed: kept[feed] + granted.get(feed, 0) for feed in order}
+    in_turn = {feed: needs[feed] if feed in granted else 0 for feed in order}
     if blocked:
-        openings = {feed: needs[feed] if feed in granted else 0 for feed in order}
-        openings[blocked[0]] = max(fill - taken() - lent + kept[blocked[0]], 0)
-    else:
-        level = _level(list(needs.values()), fill)
-        openings = {feed: max(need, level) for feed, need in needs.items()}
+        in_turn[blocked[0]] = max(fill - taken() - lent + kept[blocked[0]], 0)
+    level = _level(list(needs.values()), fill)
+    openings = in_turn if pressed else {feed: max(need, level) for feed, need in needs.items()}
     step = max(whole // (_STEPS * len(needs)), 1)  # Copies fill a share, so it must never be stale.
     needs = _with_copies(needs, claims, whole, step)
     level, leases = _level(list(needs.values()), whole), {}
@@ -73,7 +76,8 @@ def divide(whole: int, tenants: Mapping[int, Tenant]) -> dict[int, Lease]:
     for feed, need in needs.items():
         share = min(max(need, level), whole)
         ceiling = kept[feed] if kept[feed] < tenants[feed].held else whole
-        terms = share, openings[feed], ceiling, bool(blocked), last, suffices, loans[feed]
+        bulk_opening = in_turn[feed] if blocked and not pressed else None
+        terms = share, openings[feed], ceiling, pressed, last, suffices, loans[feed], bulk_opening
         leases[feed] = Lease(claims[feed].lane, whole, *terms)
     return leases
 
@@ -95,7 +99,11 @@ def _with_copies(
 
 
 def is_news(lease: Lease, told: Lease | None, claim: Claim) -> bool:
-    if told is None or claim.wanted or lease.suffices != told.suffices:
+    if (
+        told is None
+        or claim.wanted
+        or (lease.suffices, lease.bulk_opening) != (told.suffices, told.bulk_opening)
+    ):
         return lease != told
     sizes = (lease.share, told.share), (lease.opening, told.opening)
     return (lease.ceiling, lease.pressed, lease.last) != (told.ceiling, told.pressed, told.last) or any(

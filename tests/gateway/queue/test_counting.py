@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from enbanc.gateway.queue.forecast import Reader
 from enbanc.store.tables.queue import Open, Tier
 from tests.gateway.queue.model import Model
 
@@ -104,9 +105,18 @@ def test_her_own_batch_does_not_make_her_draft_a_flood() -> None:
     assert model.submit("ada").row.tier == Tier.ORDINARY
 
 
-@pytest.mark.xfail(strict=True, reason="STOP-74: bulk work that awaits room holds bulk work's places")
 def test_bulk_work_that_awaits_room_holds_no_place_beside_a_lawyer() -> None:
     gate, lawyer = Model(max_sessions=30).gate, rows(range(1, 2), owner="c")
     contract = replace(rows(range(2, 3), tier=Tier.BULK, owner="c")[0], unread=3000)
     gate.waiters.renew(0, line := rows(range(3, 4), tier=Tier.BULK), to_the_end=True)
     assert gate.review(0, [*lawyer, contract], [], (), lambda _: True, {contract.id}).start == line
+    running = [*lawyer, contract, replace(line[0], owner="c")]
+    assert gate.review(0.25, running, [], (), lambda _: True, {contract.id}) == ([], [])
+
+
+def test_a_bulk_prompt_that_awaits_room_is_not_billed_for_reading() -> None:
+    gate, lawyer, readers = Model().gate, rows(range(1, 2), owner="c"), [Reader("f", 0, 0, 1e-4)]
+    contract = replace(rows(range(2, 3), tier=Tier.BULK, owner="c")[0], unread=30_000)
+    gate.waiters.renew(0, line := rows(range(3, 4), tier=Tier.BULK), to_the_end=True)
+    assert not gate.review(0, [*lawyer, contract], readers, (), lambda _: True).start
+    assert gate.review(0.25, [*lawyer, contract], readers, (), lambda _: True, {contract.id}).start == line

@@ -2,12 +2,15 @@
 
 Admission is decided once, from a user's debt, a session's list size and the firms' room, in that order. So
 room is neither kept nor made for a session that would then be held back.
+
+A turn ends for the sake of a waiter who then goes first. So bulk work ends only bulk work's turns, and a user
+who waits behind others because of what she holds ends her own.
 """
 
 import heapq
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -44,14 +47,15 @@ class Admission:
         """The firm whose room the last admission ran out of."""
         self._clearing: set[Place] = set()
         """The servers without a lease at which ending turns would let the first waiter in."""
-        self._next_turn_at = -math.inf
+        self._next_turn_at = dict.fromkeys((False, True), -math.inf)
+        """By whether it is for the sake of bulk work."""
         self.tenancy = Tenancy()
 
     def admit(self, now: float) -> Iterator[tuple[Entry, Room]]:
         """The sessions that may run, each with the room that it must be given before the next is asked for.
 
         They go in order of arrival, except that where room is limited the user who holds least goes first.
-        Bulk work goes last, and ends no turn.
+        Bulk work goes last.
         Others may pass one that does not fit, but only borrow their room, so a long one cannot starve.
         One that was interrupted is not new, so it goes on whatever its user owes.
         """
@@ -59,15 +63,17 @@ class Admission:
         self.tenancy.want(0, 0, set())
         if not self._states.waiting:
             return
-        room, queues, held = self._room(), self._queues(), Counter[int]()
-        for entry in self._seated() if room.is_limited else ():
-            held[entry.user] += len(entry.tokens)
+        room, queues, is_bulk = self._room(), self._queues(), False
+        held = _held(x for x in self._seated() if not x.out_of_time) if room.is_limited else Counter[int]()
         long_lists = any(_long_list(entry) for queue in queues.values() for entry in queue)
         entries = sum(map(_long_list, self._seated())) if long_lists else 0
         turns = sorted(_turn(queue[0], held) for queue in queues.values())
         too_long = math.inf
         while turns:
             queue = queues[user := heapq.heappop(turns)[-1]]
+            if queue[0].bulk and not is_bulk:
+                is_bulk = True
+                room.keep_to_bulk(self.tenancy.leases)
             if all(len(each.tokens) >= too_long and each.state is not State.QUEUED for each in queue):
                 continue  # None of hers can start, and all have been told why.
             if not queue[0].is_interrupted and self._over_share(user):
@@ -79,7 +85,7 @@ class Admission:
                 held[user] += len(queue[0].tokens) * room.is_limited
                 queue[0].borrows = self.full_firm is not None
                 if not queue[0].borrows:
-                    self.tenancy.served()
+                    self.tenancy.served(bulk=queue[0].bulk)
                 yield queue.popleft(), room
             else:
                 too_long = min(too_long, len(queue[0].tokens))
@@ -109,10 +115,12 @@ class Admission:
             return []
         seated, tenancy = self._seated(), self.tenancy
         tenancy.total, tenancy.lasting = sum(len(entry.tokens) + DRAFTS for entry in seated), {}
-        if not tenancy.pressed:
+        if not tenancy.is_pressed(bulk=(bulk := tenancy.for_bulk)):
             return []
-        if now >= self._next_turn_at:
-            self._call_time(seated, now)
+        seated = self._rivals()
+        if now >= self._next_turn_at[bulk]:
+            for entry in self._called(seated, now):
+                entry.out_of_time, self._next_turn_at[bulk] = True, now + _NEXT_TURN_S
         room, clearing = self._room(), self._clearing | tenancy.clearing
         lasting = room.used_without(self._yielding())
         tenancy.lasting = {at: int(lasting[at]) for at in tenancy.leases}
@@ -120,17 +128,28 @@ class Admission:
         if not all(len(entry.tokens) > len(entry.arrival.prefix) for entry in over):
             return []
         if any(entry.out_of_time for entry in over):  # or they would at once push out the rest
-            self._next_turn_at = now + TURN_S
+            self._next_turn_at[bulk] = now + TURN_S
         return over
 
-    def _call_time(self, seated: list[Entry], now: float) -> None:
-        """On one session only: the longest of those that have had theirs."""
-        if due := [entry for entry in seated if _is_due(entry, now)]:
-            max(due, key=lambda entry: len(entry.tokens)).out_of_time = True
-            self._next_turn_at = now + _NEXT_TURN_S
+    def _called(self, rivals: list[Entry], now: float) -> list[Entry]:
+        """Of those that have had their time: all that keep their own user waiting, or else the longest."""
+        lasting = [entry for entry in rivals if not _must_yield(entry)]
+        held, waiters = _held(lasting), self._states[State.AWAITING_ROOM].values()
+        holders = {entry.user for entry in waiters if _counts_against(entry, held)}
+        own = [entry for entry in lasting if entry.user in holders]
+        if due := [entry for entry in own if _is_due(entry, now)]:
+            return due
+        if all(x.user in holders for x in waiters) and any(_is_due(x, now + TURN_S) for x in own):
+            return []  # Anybody else would only take the room again.
+        return heapq.nlargest(1, (x for x in lasting if _is_due(x, now)), key=lambda x: len(x.tokens))
+
+    def _rivals(self) -> list[Entry]:
+        """The sessions whose turns can end for those that await room."""
+        bulk = self.tenancy.for_bulk
+        return [entry for entry in self._seated() if entry.bulk or not bulk]
 
     def _yielding(self) -> list[int]:
-        return [entry.slot for entry in self._seated() if entry.slot is not None and _must_yield(entry)]
+        return [entry.slot for entry in self._rivals() if entry.slot is not None and _must_yield(entry)]
 
     def _fits(self, entry: Entry, room: Room) -> bool:
         """After the first that does not, `room` is what that one leaves for others to borrow."""
@@ -138,7 +157,7 @@ class Admission:
             return full_firm is None
         self.full_firm = full_firm
         self._ask_for(size, room, bulk=entry.bulk)
-        freed = self._room().freed_by([] if entry.bulk else self._yielding(), size)
+        freed = self._room().freed_by(self._yielding(), size)
         self._clearing = _places(freed) - self.tenancy.leases.keys()
         room.borrow(self._clearing | self.tenancy.clearing)
         if room.full_firm(size) is None:  # It passes another lane's waiter.
@@ -184,13 +203,25 @@ def _must_yield(entry: Entry) -> bool:
 def _is_due(entry: Entry, now: float) -> bool:
     """Whether its time is up. However slow the firms are, reading takes at most a third of a turn."""
     turn_s = max(TURN_S, _TURN_PER_READ * (entry.wrote_at - entry.since))
-    return now >= entry.wrote_at + turn_s and not _must_yield(entry)
+    return now >= entry.wrote_at + turn_s
 
 
 def _turn(entry: Entry, held: Counter[int]) -> tuple[bool, int, int, int]:
-    """The lowest goes first. To hold less than she asks for is free, or a draft could starve her contract."""
+    """The lowest goes first."""
+    return entry.bulk, _counts_against(entry, held), entry.order, entry.user
+
+
+def _counts_against(entry: Entry, held: Counter[int]) -> int:
+    """What its user holds. Less than she asks for is free, or a draft could starve her contract."""
     own = held[entry.user]
-    return entry.bulk, own * (own >= len(entry.tokens)), entry.order, entry.user
+    return own * (own >= len(entry.tokens))
+
+
+def _held(entries: Iterable[Entry]) -> Counter[int]:
+    held = Counter[int]()
+    for entry in entries:
+        held[entry.user] += len(entry.tokens)
+    return held
 
 
 def _long_list(entry: Entry) -> int:

@@ -96,9 +96,16 @@ class Room:
         for at, lease in leases.items():
             terms = (lease.opening, lease.ceiling, lease.whole) if lease else (0, np.inf, self._wholes[at])
             self._openings[at], self._ceilings[at], self._wholes[at] = terms
-            self._loans[at] = lease.loan if lease else 0
+            self._loans[at] = lease.loan if lease and lease.pressed else 0
         self._offered = np.where(self._willing, self._wholes, 0)
         return self
+
+    def keep_to_bulk(self, leases: Mapping[Place, Lease | None]) -> None:
+        """Offer from now on only what these leases leave to bulk work."""
+        for at, lease in leases.items():
+            if lease and lease.bulk_opening is not None:
+                self._loans[at] = min(lease.loan, self._openings[at])
+                self._openings[at] = min(lease.bulk_opening, self._openings[at])
 
     def suitable(self, size: int) -> Flags:
         """The servers that could become a home once they were empty."""

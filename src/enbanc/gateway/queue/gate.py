@@ -119,8 +119,13 @@ class _Band:
         return bool(self.cramped or self.waiting)
 
     @property
+    def placed(self) -> int:
+        """One that awaits room holds no place."""
+        return len(self.running) - len(self.cramped)
+
+    @property
     def active(self) -> int:
-        return len(self.running) - self.resting.total() - len(self.cramped)
+        return self.placed - self.resting.total()
 
     @property
     def lent(self) -> int:
@@ -158,6 +163,8 @@ class Gate:
         """For how long somebody has waited with no session under way."""
         self._bulk_debt = 0.0
         """The tokens of prompts that bulk work has begun beside lawyers, and its share has yet to pay for."""
+        self._billed: dict[str, int] = {}
+        """What it included for each session at the last review."""
         self._before: dict[str, Open] = {}
         self._overtaking, self._newest = Overtaking(), 0
         self._flooders: set[str] = set()
@@ -253,7 +260,7 @@ class Gate:
     @property
     def crowded(self) -> bool:
         """Whether bulk work must give way."""
-        return len(self._bulk.running) > self._bulk_places()
+        return self._bulk.placed > self._bulk_places()
 
     def review(
         self,
@@ -301,13 +308,18 @@ class Gate:
             self._idle_at = now
         self._queued_at = min(self._queued_at, now) if self.waiting else math.inf
         stop = self._make_way(resting, cramped)
-        self._bulk_debt = (
-            0 if self._is_quiet else max(self._bulk_debt, self._bulk.unread + self._bulk.long_unread)
-        )
+        self._bill_bulk(resting, cramped)
         start = self._call(self._lawyers)
         start += [] if self._lawyers.is_kept_waiting else self._call(self._bulk)
         self._moved_at = now if start or not self.waiting else min(self._moved_at, now)
         return Moves(start, stop)
+
+    def _bill_bulk(self, resting: Container[str], cramped: Container[str]) -> None:
+        """A prompt that turns out to await room has not been begun, and is billed when it has room."""
+        debt = self._bulk_debt - sum(unread for name, unread in self._billed.items() if name in cramped)
+        begun = (x for x in self._bulk.running if not (x.count or x.id in resting or x.id in cramped))
+        self._billed = {x.id: x.unread for x in begun}
+        self._bulk_debt = 0 if self._is_quiet else max(debt, sum(self._billed.values()))
 
     def _note_arrivals(self, now: float, owned: Sequence[Open]) -> None:
         """Those since the last review, at any gateway."""
@@ -384,7 +396,7 @@ class Gate:
     def _make_way(self, resting: Container[str], cramped: Container[str]) -> list[Open]:
         """Those that rest go first, then those that have written least. A few too many are left to end."""
         places, bulk = 0 if self._lawyers.is_kept_waiting else self._bulk_places(), self._bulk
-        if len(bulk.running) <= 1.5 * places:
+        if (bulk.placed if places else len(bulk.running)) <= 1.5 * places:
             return []
         running = sorted(bulk.running, key=lambda x: (x.id in resting or x.id in cramped, -x.count))
         self._bulk = _Band(bulk.line, bulk.paused, unserved=bulk.unserved, newcomers=bulk.newcomers)
@@ -440,7 +452,7 @@ class Gate:
             return False
         if band is self._bulk and not self._is_quiet:
             debt = max(band.unread + band.long_unread, self._bulk_debt)
-            has_place = len(band.running) < self._bulk_places()
+            has_place = band.placed < self._bulk_places()
             return has_place and debt < forecast.tokens_in(self._tuning.bulk_share)
         if sessions < max(LEAST_SESSIONS, self._trials.places) or not self._config.speed_floor:
             return True
