@@ -281,8 +281,8 @@ def test_short_bulk_work_that_never_stops_coming_does_not_starve_a_bulk_contract
 def test_bulk_contracts_take_turns_and_no_lawyer_waits_for_that(count, quick_turns):
     lanes, asked = Lanes(count), {}
     last = lanes.rigs[-1]
-    for user, name in enumerate("ab"):
-        asked[rig, name] = begin(rig := lanes.rigs[user % count], name, 1000, 70, user=user, bulk=True)
+    for user, (name, size) in enumerate([("a", 1000), ("b", 1300)]):
+        asked[rig, name] = begin(rig := lanes.rigs[user % count], name, size, 70, user=user, bulk=True)
         lanes.play(3)
     for number in range(15):
         begin(rig := lanes.rigs[number % count], str(number), 5, 20, user=3 + number)

@@ -120,3 +120,24 @@ def test_a_bulk_prompt_that_awaits_room_is_not_billed_for_reading() -> None:
     gate.waiters.renew(0, line := rows(range(3, 4), tier=Tier.BULK), to_the_end=True)
     assert not gate.review(0, [*lawyer, contract], readers, (), lambda _: True).start
     assert gate.review(0.25, [*lawyer, contract], readers, (), lambda _: True, {contract.id}).start == line
+
+
+@pytest.mark.parametrize("can_read", [False, True], ids=["the store is away", "only commits wait"])
+@pytest.mark.parametrize("pause_s", [2, 3, 4.5])
+def test_a_failover_queues_nobody_on_a_cluster_that_has_room(pause_s: float, can_read: bool) -> None:
+    model = Model(idle_s=0.05, session_s=0, token_s=1e-5)
+    model.run(40, 4)
+    model.idle_s = 1e12
+    model.run(pause_s * can_read)
+    model.idle_s, model.now = 0.05, model.now + pause_s * (not can_read)
+    for _ in range(40):
+        model.run(0.25)
+        assert model.submit().row.owner
+
+
+def test_a_cluster_that_always_commits_seconds_apart_is_measured() -> None:
+    model = Model(idle_s=0.5, session_s=0)
+    model.submit(length=8000)
+    model.step_s = 3
+    model.run(30)
+    assert model.gate.outlook().speed == pytest.approx(2)

@@ -8,6 +8,7 @@ import pytest
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.queue.gate import Gate
+from enbanc.gateway.queue.trials import Period, Trials
 from enbanc.tuning import Tuning
 from tests.gateway.queue.model import Model
 
@@ -110,3 +111,20 @@ def test_a_gate_that_starts_during_an_overload_does_not_admit_the_queue() -> Non
     for _ in range(60):
         model.press(1)
         assert 0.7 * before < len(model.running()) < 1.5 * before
+
+
+def test_a_trial_that_a_quicker_cluster_cuts_short_is_soon_repeated() -> None:
+    trials = Trials(10, 13, MOST)
+
+    def seconds_until_a_trial(speed: int) -> int:
+        for second in range(1, 300):
+            trials.note(Period(1, 40, 40, 40 * speed, 0), binds=True)
+            if trials.places > 40:
+                return second
+        raise AssertionError("no more sessions were tried")
+
+    first = seconds_until_a_trial(2)
+    for _ in range(5):
+        trials.note(Period(1, 40, 40, 40 * 6, 0), binds=True)
+    assert trials.places < 40
+    assert seconds_until_a_trial(6) <= 2 * first

@@ -40,6 +40,9 @@ _LENIENCE = 0.88
 """The share of the aim that is enough while nobody waits, so that a brief dip starts no queue."""
 _STALL_S = 5.0
 """After so long with no commit something was away, and the time says nothing of the speed."""
+_PAUSE_S, _STEADY_S = 1.0, 10.0
+"""Nor do waits of over the first, such as a failover's, until they add up to a stall: slow models have them
+all the time. They are forgotten after the second with none."""
 _MOST_HELD_BACK = 16
 """While coordinators hold back so many of a user's sessions, her others of that band wait in the store.
 So does a session while so many that are no longer await room."""
@@ -159,6 +162,7 @@ class Gate:
         self._queued_at = self._moved_at = math.inf
         self._silent_s = self._read_s = 0.0
         """For how long sessions have been under way with no commit, and the reading in that period."""
+        self._pauses_s, self._paused_at = 0.0, -math.inf
         self._unmeasured_s = 0.0
         """For how long somebody has waited with no session under way."""
         self._bulk_debt = 0.0
@@ -353,7 +357,7 @@ class Gate:
         self._silent_s = period_s if gains and not any(gains) else 0
         if not 0 < period_s <= _STALL_S:
             return
-        if any(gains):
+        if any(gains) and not self._excuse(period_s):
             self._measure(gains, period_s, binds=binds)
         gone = (before[name] for name in before.keys() - self._before.keys())
         ended = sum(self._is_quiet or self._band(x) is self._lawyers for x in gone)  # not those that gave way
@@ -363,6 +367,14 @@ class Gate:
         ):  # They end at their first commit, and have no speed to keep.
             self._forecast.forget_limit()
         self._forecast.note_ends(ended, sum(gains), passed_s)
+
+    def _excuse(self, period_s: float) -> bool:
+        """Returns whether a period that has just ended is taken for a pause."""
+        if period_s <= _PAUSE_S:
+            return False
+        self._pauses_s = period_s + self._pauses_s * (self._now < self._paused_at + _STEADY_S)
+        self._paused_at = self._now
+        return self._pauses_s <= _STALL_S
 
     def _measure(self, gains: Sequence[int], seconds: float, *, binds: bool) -> None:
         forecast, lawyers, bulk = self._forecast, self._lawyers, self._bulk
