@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from enbanc.coordinator.firms.panel import SILENCE_S, Panel
 from enbanc.coordinator.placement import admission
 from enbanc.wire.reuse import handle_of
 from enbanc.worker.leasing import Tenant, divide, is_news
@@ -193,6 +194,19 @@ def test_a_contract_writes_for_twice_as_long_as_it_took_to_read(quick_turns):
     play(rig, 120)
     assert running(rig) == ["b"]
     assert len(rig.written["a"]) >= 100
+
+
+def test_a_firms_outage_during_a_reading_does_not_lengthen_the_turn(quick_turns):
+    rig = limited(WHOLE)
+    for user, name in enumerate("ab"):
+        begin(rig, name, 1500, user=user)
+    panel = Panel(rig.roster, None, rig.engine, rig.now)  # No server is seated at it.
+    for _ in range(round(2 * SILENCE_S / STEP_S) + 50):
+        rig.step()
+        panel.roll_call(rig.now)
+    play(rig, 50)
+    assert rig.written["a"]
+    assert running(rig) == ["b"]
 
 
 @pytest.mark.parametrize("count", [1, 3])

@@ -256,6 +256,10 @@ class Engine:
         self._dispatch.note_twins(link, linked)
         self._policy.wanted = True
 
+    def note_outage(self, began: float, now: float) -> None:
+        """A firm has been silent since then."""
+        self._admission.note_outage(began, now)
+
     def alarm(self, link: int, twin: int) -> bool:
         """A server says that its twin is frozen. Returns whether that calls for a step."""
         if news := self._dispatch.alarm(link, twin):

@@ -171,6 +171,8 @@ class Panel:
         lags = self._lags(now, well_at or servers_well_at([self]))
         self.silent = silent = [firm for firm, lag in lags.items() if lag >= SILENCE_S]
         self._stuck = max(lags.values()) >= _HUNG_S or not self.unseated().isdisjoint(silent)
+        if silent:
+            self.engine.note_outage(now - max(lags.values()), now)
         absent = self.unseated().union(silent)
         return [firm for firm in self.firms if firm in absent], silent
 

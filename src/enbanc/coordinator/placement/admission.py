@@ -49,7 +49,15 @@ class Admission:
         """The servers without a lease at which ending turns would let the first waiter in."""
         self._next_turn_at = dict.fromkeys((False, True), -math.inf)
         """By whether it is for the sake of bulk work."""
+        self._outage_at = -math.inf
         self.tenancy = Tenancy()
+
+    def note_outage(self, began: float, now: float) -> None:
+        """That time is no part of a reading, so it lengthens no turn."""
+        for entry in self._seated():
+            if entry.wrote_at == math.inf:
+                entry.since += max(now - max(began, self._outage_at, entry.since), 0)
+        self._outage_at = now
 
     def admit(self, now: float) -> Iterator[tuple[Entry, Room]]:
         """The sessions that may run, each with the room that it must be given before the next is asked for.

@@ -110,7 +110,7 @@ class Entry:
     """Its place in the queue while it waits, and among the admissions while it runs."""
     since: float = 0.0
     until: float = math.inf
-    """When it came to its state, and when that times out."""
+    """When it came to its state, moved on by any outage before its first token, and when that times out."""
     wrote_at: float = math.inf
     """When it had the first token of its present turn."""
     has_waited: bool = False
