@@ -26,7 +26,7 @@ The idle speed came from one noisy comparison, which was then thrown away. It is
 All 42 points keep nine tenths of both output and speed, over 800 s. Over other seeds, 2 runs of 126 missed that, against 7 of 84 before.
 A line through every number of sessions failed where links are the limit, since the curve bends. Erring towards a high idle speed lost output.
 
-On a crowded machine, speed that rose during a trial was taken for a change, and the next trial came only after 64 s. Just 28 of 100 sessions wrote. A trial that is cut short now earns no longer rest. In two runs since, all 100 wrote. That change has no test.
+On a crowded machine, speed that rose during a trial was taken for a change, and the next trial came only after 64 s. Just 28 of 100 sessions wrote. A trial that is cut short now earns no longer rest. In two runs since, all 100 wrote. `test_a_trial_that_a_quicker_cluster_cuts_short_is_soon_repeated` fails without that change.
 
 **Open.** After a rush the idle speed is still extrapolated. The worse of those two runs kept 0.86 of the speed: `test_it_keeps_the_speed_whatever_the_noise_after_a_rush`.
 A slow cluster that becomes a third quicker can keep its old aim for 20 minutes or more. Admission on a crowded machine needs more runs.

@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from enbanc.coordinator.firms.panel import SILENCE_S, Panel
+from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement import admission
+from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.reuse import handle_of
 from enbanc.worker.leasing import Tenant, divide, is_news
 from tests.engine.rig import STEP_S
