@@ -12,7 +12,7 @@ import pytest
 from enbanc.lab import processes
 from enbanc.replica.config import Port, endpoint
 from enbanc.replica.election.rules import Position, Vote
-from enbanc.replica.election.timelines import SEGMENT, file_name, forks
+from enbanc.replica.election.timelines import SEGMENT, History, file_name
 from enbanc.replica.health.status import Status, https, survey
 from enbanc.replica.postgres import patroni
 from tests.replica.load import Load, loaded
@@ -111,7 +111,8 @@ async def test_a_timeline_that_was_half_fetched_hides_no_log(trio: Trio) -> None
         trio.kill()
         history = max((trio.folder(heir) / "postgres/pg_wal").glob("*.history"))
         timeline = int(history.stem, 16)
-        first = log_file(trio, heir, Position(timeline, max(forks(history.parent, timeline).values())))
+        fork = max(History.parse(timeline, history.read_text()).forks.values())
+        first = log_file(trio, heir, Position(timeline, fork))
         fetched = {history.name: history.read_bytes(), first.name: first.read_bytes()[: 2 * BLOCK]}
         for log in logs:
             log.chmod(0o700)

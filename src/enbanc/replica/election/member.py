@@ -337,7 +337,7 @@ class Member:
                     self._disk.flushed = self.reading.flushed
                 if self.reading and self._role() == "standby":
                     self._disk.followed = self.reading.position
-                if self.reading and self.reading.primary:
+                if self.reading and self._has_sound_histories() and self.reading.primary:
                     with contextlib.suppress(OSError):
                         self._marks = self._disk.timelines.history(self.reading.timeline).marks
                 self._note_confirmed()
@@ -346,6 +346,11 @@ class Member:
                 if self.reading.primary if self.reading else self._promotion_failed():
                     self._promoting_until = 0.0
                 await asyncio.sleep(self._poll_s)
+
+    def _has_sound_histories(self) -> bool:
+        if not (sound := self._disk.timelines.mend_histories() or not self._config.check_pages):
+            self.broken_log = "its history of timelines is damaged"
+        return sound
 
     def _note_confirmed(self) -> None:
         """Only log of this reign counts. An election may still drop what a quorum has of an earlier."""
@@ -422,7 +427,7 @@ class Member:
             self._torn_to = max(vote.received for n, vote in self._ballots().items() if vote and n in winners)
             if doubted := election.may_be_old(term, self._ballots(), self.members):
                 with contextlib.suppress(OSError):  # The promotion then fails too.
-                    self._disk.mark_next_timeline(own, term.id)
+                    timelines.mark_next(own, term.id)
             self.may_be_old = doubted and bool(self._config.offsite)
             self._won, self._promoting_until = reign.id, time.monotonic() + _PROMOTION_S
             self._disk.permit.touch()
@@ -575,7 +580,7 @@ class Member:
         await self._disk.spare.mend()
         lagging = lsn < max(flushed, self.resumed_at or 0) and await self._disk.has_record(lsn)
         rotten = (seal := self.verification.seal) and await self._disk.has_bad_record(seal.lsn, end.replayed)
-        if lagging or distrusts != self._distrusts:
+        if lagging or distrusts != self._distrusts or not self._has_sound_histories():
             return
         if not fresh and timelines.aims_beyond(timeline):  # Its half-fetched file hides the one to judge.
             self.astray = True

@@ -5,10 +5,18 @@ number to that recess alone. Any later electorate includes a disk that remembers
 
 If most disks are old or lost, a number can be taken twice, and at the same place. So a winner that cannot
 rule that out *marks* its timeline, with a comment that PostgreSQL copies into every later history.
+
+It has no checksum of a history, and would pass a flipped bit on in the same way. So each has a copy beside
+it, whose name ends with their checksum, and the one that matches that mends the other.
 """
 
+import contextlib
+import fnmatch
 import functools
+import itertools
+import os
 import re
+import zlib
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +29,11 @@ _PREFIX = "promised-"
 _FORK = re.compile(r"^(\d+)\t([0-9A-F]+/[0-9A-F]+)", re.MULTILINE)
 _HISTORY = re.compile(rb"((\d+\t[0-9A-F]+/[0-9A-F]+\t[ -~]*|# \w+)\n+)+")
 _MARK = re.compile(r"^# (\w+)\n+(\d+)\t", re.MULTILINE)
+_REASON = re.compile(rb"^(\d+\t[0-9A-F]+/[0-9A-F]+\t).*[^ -~\n].*", re.MULTILINE)
+"""A fork whose free text is not printable."""
+_HISTORY_NAME = "[0-9A-F]" * 8 + ".history"
+_GUARDED = 3
+"""So many of the newest histories. Each includes the earlier ones."""
 
 
 class History(NamedTuple):
@@ -87,7 +100,8 @@ class Timelines:
             if number > own:
                 for file in self._log.glob(f"{number:08X}{'[0-9A-F]' * 16}"):
                     file.unlink()
-                self.history_file(number).unlink()
+                for file in *self._copies(number), self.history_file(number):
+                    file.unlink()
 
     def aims_beyond(self, timeline: int) -> bool:
         """Whether PostgreSQL has fetched the history of a later one."""
@@ -114,7 +128,7 @@ class Timelines:
 
     def unbroken(self, first_file: str, timeline: int) -> bool:
         """Whether every file of log is here, from this one to the last on the timeline."""
-        ends = [end // SEGMENT for end in forks(self._log, timeline).values()]
+        ends = [end // SEGMENT for end in self.history(timeline).forks.values()]
         first = parse_name(first_file)[1]
         last = max([first, *ends, *(number for on, number in self._files() if on == timeline)])
         return len(self.leading_to(last * SEGMENT, timeline)) > last - first
@@ -129,16 +143,66 @@ class Timelines:
         return found
 
     def history(self, timeline: int) -> History:
-        return _read_history(self._log, timeline)
+        return History.parse(timeline, self._read(timeline).decode(errors="replace") if timeline > 1 else "")
 
     def history_file(self, number: int) -> Path:
         return self._log / f"{number:08X}.history"
+
+    def mark_next(self, own: int, mark: str) -> None:
+        if not (content := self._read(own)).endswith(line := f"# {mark}\n".encode()):
+            self._keep(own, content + line)
+
+    def mend_histories(self) -> bool:
+        """Also copies those that are new. False if one is damaged, and its copy too."""
+        names = fnmatch.filter(_listing(self._log), f"{_HISTORY_NAME}*")
+        numbers = sorted({int(name[:8], 16) for name in names}, reverse=True)
+        used = (n for n in numbers if _content(self.history_file(n)) or self._copies(n))
+        return all([*map(self._mend, itertools.islice(used, _GUARDED))])
+
+    def _mend(self, number: int) -> bool:
+        if not (content := self._sound(number)):
+            if self._copies(number):
+                return False
+            if not is_history(content := _REASON.sub(rb"\1?", _content(self.history_file(number)))):
+                return True  # PostgreSQL judges it.
+        with contextlib.suppress(OSError):  # a full disk goes without
+            self._keep(number, content)
+        return True
+
+    def _read(self, number: int) -> bytes:
+        return self._sound(number) or self.history_file(number).read_bytes()
+
+    def _copies(self, number: int) -> list[Path]:
+        prefix = f"{self.history_file(number).name}."
+        return [self._log / name for name in _listing(self._log) if name.startswith(prefix)]
+
+    def _sound(self, number: int) -> bytes:
+        """Nothing, unless the history or a copy matches its checksum."""
+        copies = self._copies(number)
+        contents = map(_content, [self.history_file(number), *copies])
+        return next((each for each in contents if self._copy_of(number, each) in copies), b"")
+
+    def _copy_of(self, number: int, content: bytes) -> Path:
+        return self._log / f"{self.history_file(number).name}.{zlib.crc32(content):08x}"
+
+    def _keep(self, number: int, content: bytes) -> None:
+        """Only the history is flushed. It mends a copy that a power cut has torn."""
+        file, copy = self.history_file(number), self._copy_of(number, content)
+        for path in copy, file:
+            if _content(path) != content:
+                (new := self._log / "xlogtemp.kept").write_bytes(content)
+                os.chown(new, self._log.stat().st_uid, -1)
+                if path == file:
+                    sync_folder(new)
+                new.replace(path)
+        for outdated in set(self._copies(number)) - {copy}:
+            outdated.unlink()
 
     def _entered(self, timeline: int) -> bool:
         numbers = [number for on, number in self._files() if on == timeline]
         if not (numbers and self.history_file(timeline).stat().st_size):
             return False
-        fork = max(forks(self._log, timeline).values(), default=0)
+        fork = max(self.history(timeline).forks.values(), default=0)
         places = (max(fork, number * SEGMENT) for number in numbers if number >= fork // SEGMENT)
         return any(records.begins(self._log / file_name(timeline, place), place) for place in places)
 
@@ -151,17 +215,19 @@ class Timelines:
         self.promise = max([self.promise, *promises, *map(Promise, self._known())])
 
     def _known(self) -> list[int]:
-        return [int(path.stem, 16) for path in self._log.glob("[0-9A-F]" * 8 + ".history")]
+        return [int(path.stem, 16) for path in self._log.glob(_HISTORY_NAME)]
 
 
-def forks(log: Path, timeline: int) -> dict[int, int]:
-    """Where each earlier timeline in this one's history ends."""
-    return _read_history(log, timeline).forks
+def _listing(folder: Path) -> list[str]:
+    with contextlib.suppress(OSError):
+        return os.listdir(folder)  # noqa: PTH208
+    return []
 
 
-def _read_history(log: Path, timeline: int) -> History:
-    text = (log / f"{timeline:08X}.history").read_text(errors="replace") if timeline > 1 else ""
-    return History.parse(timeline, text)
+def _content(file: Path) -> bytes:
+    with contextlib.suppress(OSError):
+        return file.read_bytes()
+    return b""
 
 
 def is_history(content: bytes) -> bool:

@@ -24,7 +24,7 @@ import structlog
 from msgspec.structs import replace
 
 from enbanc.files import sync_folder
-from enbanc.replica.election.timelines import forks
+from enbanc.replica.election.timelines import Timelines
 
 _SEALS = "enbanc_outcomes", "enbanc_outcomes_spare"
 """In the database's own folder, so that a copy or a rewind brings the seal of the history that it brings.
@@ -161,7 +161,8 @@ async def compare(ask: Ask, data: Path, others: list[Seal]) -> str:
             if renewed:
                 await _keep(data, replace(renewed, doubt=""))
                 return ""
-            ends = await asyncio.to_thread(forks, data / "pg_wal", timeline) | {timeline: written}
+            history = await asyncio.to_thread(Timelines(data.parent, data).history, timeline)
+            ends = history.forks | {timeline: written}
             # A vacuum that this node has yet to replay may have removed a file before it was sealed.
             if not seal.doubt and seal.lsn <= ends.get(seal.history[1], 0) and wrong & seal.digests.keys():
                 return f"pg_xact/{min(wrong):04X} disagrees with another node's about what committed"

@@ -294,7 +294,8 @@ class Disk:
         return Lineage(system[1], max(map(int, timelines))) if system and "WARNING" not in text else None
 
     async def history_at(self, primary: str, timeline: int) -> History:
-        question = f"SELECT pg_read_file('pg_wal/{self.timelines.history_file(timeline).name}')"
+        name = self.timelines.history_file(timeline).name
+        question = f"SELECT encode(pg_read_binary_file('pg_wal/{name}'), 'escape')"
         text = await self._postgres("psql", "-XAtw", "-c", question, self.login(primary))
         return History.parse(timeline, text)
 
@@ -307,13 +308,6 @@ class Disk:
                 return True
         return not other.includes(*self.confirmed)
 
-    def mark_next_timeline(self, own: int, mark: str) -> None:
-        file, line = self.timelines.history_file(own), f"# {mark}\n".encode()
-        if not (content := file.read_bytes()).endswith(line):
-            write_private(marked := file.with_name("xlogtemp.marked"), content + line)
-            self.programs.hand_over(marked)
-            marked.replace(file)
-
     def skip_timelines(self, own: int, number: int) -> None:
         """So that a promotion begins timeline `number`."""
         if gaps := self.timelines.gaps(own, number):
@@ -322,6 +316,7 @@ class Disk:
             self.programs.hand_over(gaps[0].parent)
 
     async def forget_unentered_timelines(self) -> None:
+        self.timelines.mend_histories()
         if lineage := await self.lineage():
             self.timelines.forget_unentered(lineage.timeline)
 
