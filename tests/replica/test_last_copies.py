@@ -119,6 +119,26 @@ def test_a_disk_does_not_follow_what_descends_from_another_timeline_of_the_same_
         assert member.has_rival_timeline == rival
 
 
+async def test_what_was_confirmed_is_recalled_by_a_copy_of_the_disk_and_by_no_other_database(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The copy has new times, as after `cp -r`."""
+    monkeypatch.setattr("enbanc.replica.postgres.disk.Programs", lambda *_: MagicMock(run=AsyncMock()))
+    monkeypatch.setattr("enbanc.replica.postgres.disk.postgres_for", MagicMock())
+    disk = Disk(tmp_path / "disk", tmp_path)
+    async with disk._replacing() as database:
+        database.mkdir()
+        (database / "PG_VERSION").touch()
+    disk.confirmed, disk.confirmed_in = Position(3, 500), "reign"
+    disk.pulse.write_bytes(disk.note())
+    copy = shutil.copytree(tmp_path / "disk", tmp_path / "copy", copy_function=shutil.copy)
+    os.utime(copy / "lock", (1, 1))
+    assert Disk(copy, tmp_path).confirmed == (3, 500)
+    async with disk._replacing() as database:
+        shutil.copytree(disk.data, database)
+    assert Disk(tmp_path / "disk", tmp_path).confirmed == EMPTY
+
+
 def test_a_damaged_copy_counts_while_its_node_restarts() -> None:
     member, _ = member_among("abc", heard := {2: Status(name="", role="voting", reprieved=True, edition="x")})
     member._note_damaged_copies()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import secrets
 import shlex
 import shutil
 import signal
@@ -50,6 +51,7 @@ _BAD_CHECKSUM = re.compile(r'checksum verification failed in file "\./([^"]+)"')
 _HOLDS_NO_DATA = re.compile(r"base/[14]/.*|.*_(fsm|vm)(\.\d+)?")
 """The two templates that `initdb` makes, and the maps that PostgreSQL rebuilds."""
 _FOLLOWED = re.compile(r"followed-(\d+)-(\d+)")
+_TAG = "enbanc_tag-"
 _NOTE = re.compile(rb"(\S+) (\d+) (\d+) (\d+) (\d+) (\d+) (\S*) +\n")
 _REDO = "SELECT redo_lsn FROM pg_control_checkpoint()"
 _Vet = Callable[[str, Path, int], Awaitable[None]]
@@ -123,19 +125,33 @@ class Disk:
 
     def note(self) -> bytes:
         """What the pulse writes, so that after a restart a log that was cut short is not taken for old."""
-        facts = self.edition, self.flushed, *self.followed, *self.confirmed, self.confirmed_in
+        facts = self._tag, self.flushed, *self.followed, *self.confirmed, self.confirmed_in
         return " ".join(map(str, facts)).encode().ljust(159) + b"\n"
 
     def _recall_note(self) -> None:
         with contextlib.suppress(OSError):
             note = self.pulse.is_file() and _NOTE.fullmatch(self.pulse.read_bytes())
-            if note and note[1] == self.edition.encode() and not self.surplus:
+            if note and note[1] == self._tag.encode() and not self.surplus:
                 self.flushed = int(note[2])
                 self.followed = max(self.followed, Position(int(note[3]), int(note[4])))
                 self.confirmed, self.confirmed_in = (
                     Position(int(note[5]), int(note[6])),
                     note[7].decode("latin-1"),
                 )
+
+    @property
+    def _tag(self) -> str:
+        """Ties the note to the database. Unlike its edition, it outlasts the operator's copy of the disk."""
+        with contextlib.suppress(OSError):
+            return min((path.name for path in self.data.glob(f"{_TAG}*")), default="")
+        return ""
+
+    def _tag_anew(self, database: Path) -> None:
+        """A copy or a rewind brings its source's."""
+        for outdated in database.glob(f"{_TAG}*"):
+            outdated.unlink()
+        self._mark(tag := database / f"{_TAG}{secrets.token_hex(8)}", present=True)
+        self.programs.hand_over(tag)
 
     def witness(self, name: str) -> str:
         """The node's name together with this folder's, which is when it was first used."""
@@ -173,7 +189,8 @@ class Disk:
         return held and not (self.whole or self.surplus)
 
     def prepare(self, identity: Path) -> None:
-        shutil.rmtree(self.run, ignore_errors=True)
+        for spent in set(self.run.glob("*")) - {self.pulse}:
+            shutil.rmtree(spent, ignore_errors=True) if spent.is_dir() else spent.unlink()
         if self._complete.exists() and not self.data.exists():
             self._install()
         for unused in self._incoming, self._complete:
@@ -181,9 +198,11 @@ class Disk:
         if self.exists:
             with contextlib.suppress(OSError):  # a full disk must not keep it from voting
                 self._held.touch()
+                if not self._tag:
+                    self._tag_anew(self.data)
         self.identity.mkdir(parents=True)
         with contextlib.suppress(OSError):
-            self.pulse.write_bytes(self.note())
+            write_private(self.pulse, self.note())
         self.settings.mkdir(parents=True, exist_ok=True)
         self.programs.hand_over(self.scratch)
         for name in "ca.pem", "cert.pem", "key.pem":
@@ -459,6 +478,7 @@ class Disk:
             raise ProgramFailed("the primary no longer has the log that a rewound database needs")
         if start:
             await vet(primary, self.data, parse_lsn(answer.splitlines()[-1]))
+        await asyncio.to_thread(self._tag_anew, self.data)
         await asyncio.to_thread(self._mark, self._rewinding, present=False)
 
     def _mark(self, marker: Path, *, present: bool) -> None:
@@ -473,6 +493,7 @@ class Disk:
             await asyncio.to_thread(shutil.rmtree, unused, ignore_errors=True)
         try:
             yield self._incoming
+            await asyncio.to_thread(self._tag_anew, self._incoming)
             await self._flush(self._incoming)
         except ProgramFailed:
             await asyncio.to_thread(shutil.rmtree, self._incoming, ignore_errors=True)
