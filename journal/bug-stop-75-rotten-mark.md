@@ -1,11 +1,11 @@
-# STOP-75: a flipped bit in one node's mark of a timeline stops the store
+# STOP-75: a flipped bit in one node's mark of a timeline stopped the store
 
 **Found by** a model that attacked the fixes for LOSS-55 and 56 on real nodes.
 
 **How it showed.** With `offsite`, a bit was flipped in a mark of one standby's `.history`, and that standby won the next failover. The store stopped as if its disks were old, and both sound nodes set their databases aside.
 
-**Cause,** from reading. The changed mark passes for another timeline. The root is [LOSS-58's](bug-loss-58-rotten-history.md).
+**Cause.** The changed mark passed for another timeline. A primary also published its marks as it read them, so a flip there needed no failover.
 
-**Open:** no fix has been tried. The marks came with the fix for LOSS-55 and 56. They stay, since those lost confirmed commits.
+**Fix.** [That of LOSS-58](bug-loss-58-rotten-history.md). Marks are read only from a file that matches its checksum.
 
-**Test.** `test_a_bit_that_flips_in_one_nodes_mark_does_not_stop_the_store` is expected to fail.
+**Test.** `test_a_bit_that_flips_in_one_nodes_mark_does_not_stop_the_store`.

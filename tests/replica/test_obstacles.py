@@ -11,7 +11,7 @@ from enbanc.lab import processes
 from enbanc.lab.ports import Ports
 from enbanc.replica import node
 from enbanc.replica.config import PORTS, Port
-from enbanc.replica.election import changes
+from enbanc.replica.election import changes, membership
 from enbanc.replica.election.members import Members
 from enbanc.replica.health import fitness
 from enbanc.replica.health.status import Status, discover
@@ -83,6 +83,16 @@ async def test_a_disk_whose_record_is_unreadable_founds_no_store_and_rejoins_its
     assert "a" not in await machines.start(a="Xyz", new="xYz", other="xyZ")
     assert await machines.start(a="Abc", b="aBc") == dict.fromkeys("ab", "abc")
     assert await machines.start(a="Abc") == {"a": "abc"}
+
+
+async def test_a_record_with_a_flipped_bit_is_never_believed(machines: Machines, tmp_path: Path) -> None:
+    record = tmp_path / "a"
+    sound, members = record.read_bytes(), membership._read(record)
+    for bit in range(8 * len(sound)):
+        record.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        assert membership._read(record) in (None, members)
+    record.write_bytes(sound.replace(b'"b"', b'"f"'))
+    assert await machines.start(a="Abc", b="aBc") == dict.fromkeys("ab", "abc")
 
 
 async def test_a_copy_of_a_disk_does_not_help_to_move_the_store(machines: Machines, tmp_path: Path) -> None:

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import re
+import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NoReturn
@@ -20,6 +22,8 @@ from enbanc.replica.health.status import IN_SERVICE, POLL_S, Peers, newest_membe
 from enbanc.replica.postgres.disk import Disk
 
 _RETRY_S = 2.0
+_CHECKED = re.compile(rb'(.*),"crc":"([0-9a-f]{8})"}', re.DOTALL)
+"""A record ends with its checksum, unless 0.4.0 or earlier wrote it."""
 
 log = structlog.get_logger()
 
@@ -54,12 +58,19 @@ def relocate(records: Mapping[str, Path]) -> None:
     members = newest.moved(list(records), newest.version.timeline)
     for node in former:
         kept = _Kept(members, frozenset({frozenset(records)}), node)
-        write_private(records[node], msgspec.json.encode(kept))
+        _write(records[node], kept)
 
 
-def _read(record: Path) -> _Kept | None:
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode(record.read_bytes(), type=_Kept)
+def _write(record: Path, kept: _Kept) -> None:
+    fields = msgspec.json.encode(kept).removesuffix(b"}")
+    write_private(record, b'%s,"crc":"%08x"}' % (fields, zlib.crc32(fields)))
+
+
+def _read(record: Path, *, only_checked: bool = False) -> _Kept | None:
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        checked = _CHECKED.fullmatch(content := record.read_bytes())
+        if zlib.crc32(checked[1]) == int(checked[2], 16) if checked else not only_checked:
+            return msgspec.json.decode(content, type=_Kept)
     return None
 
 
@@ -141,8 +152,8 @@ class Membership:
             await asyncio.sleep(POLL_S)
         while True:
             async with self._lock:
-                members, kept = self._peers.members, await asyncio.to_thread(_read, self._disk.members)
-                if kept or await self._keep(members):
+                kept = await asyncio.to_thread(_read, self._disk.members, only_checked=True)
+                if kept or await self._keep(self._peers.members):
                     return
             await asyncio.sleep(_RETRY_S)
 
@@ -184,7 +195,7 @@ class Membership:
         self._lists |= {frozenset(members.addresses(each)) for each in (members.voters, members.wanted)}
         kept = _Kept(members, frozenset(self._lists), self._config.node)
         try:
-            await asyncio.to_thread(write_private, self._disk.members, msgspec.json.encode(kept))
+            await asyncio.to_thread(_write, self._disk.members, kept)
             if members.drops(self._peers.members):
                 self._disk.forget_followed()
         except OSError as error:
