@@ -191,9 +191,9 @@ async def test_a_folder_catches_up_and_a_restore_passes_no_hole_in_silence(tmp_p
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("disks", ["a standby's", "all, from while they were stopped"])
+@pytest.mark.parametrize("disks", ["a standby's", "all, from while they were stopped", "all, and it rots"])
 async def test_old_disks_leave_an_archive_that_has_more_alone(tmp_path: Path, disks: str) -> None:
-    """The second kind begins the archive's own timeline again, at the same place."""
+    """All together begin the archive's own timeline again, at the same place."""
 
     async def commit(note: bytes) -> None:
         async with await open_store(trio.address, patience_s=120) as store:
@@ -218,9 +218,14 @@ async def test_old_disks_leave_an_archive_that_has_more_alone(tmp_path: Path, di
         await shipped(trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure)
         if disks != "a standby's":  # Its log outgrows the archive's, and then it fails over.
             await fill_log(trio, 6)
+            sound = (history := max(folder.rglob("0*.history"))).read_bytes()
+            if "rots" in disks:
+                history.write_bytes(sound[:20] + b"rotten" + sound[26:])
             trio.kill(former := (await trio.healthy())[0])
             trio.start(former)
             await trio.healthy()
+            await shipped(trio.address, lambda state: bool(state.until) or "are stopped" in state.failure)
+            history.write_bytes(sound)
             await shipped(
                 trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure
             )

@@ -63,6 +63,8 @@ class Shipper:
         self._handed_over = False
         self._unread = False
         """Whether writes are stopped, and this primary has yet to see if they must be."""
+        self._left_stopped: bool | None = None
+        """Whether they were so before this reign, or for cause. It may be on a twin of a timeline there."""
         self._held = Catalog([], {}, {})
         """As it was last listed."""
         self._shipped: set[str] = set()
@@ -110,6 +112,7 @@ class Shipper:
                 for task in running:
                     task.cancel()
             self._history, self._whole, self._lacking, self._ours = None, 0, 0, []
+            self._left_stopped = None
             self._failures.forgive(_AUDITING, _BACKING_UP, VERIFYING)
 
     async def _watch(self) -> NoReturn:
@@ -147,6 +150,8 @@ class Shipper:
             await asyncio.sleep(_ROUND_S / 2)
 
     async def _resume(self, admin: Connection) -> History:
+        if self._left_stopped is None:
+            self._left_stopped = await writes.are_stopped(admin)
         if self._member.may_be_old:
             await writes.stop(admin)
             self._member.may_be_old = False
@@ -163,6 +168,8 @@ class Shipper:
                 raise Hindrance(FOREIGN) from None
             if not self._history:  # Otherwise a backup may hold its lock.
                 raise
+        if self._left_stopped and held.history and held.history.timeline > 1 and not held.history.forks:
+            raise Hindrance("its history of timelines is damaged")
         if not (held.leads_to(history := place.history) and await self._inherits(held, history)):
             await self._decide(admin, may_write=False)
             raise Hindrance(_AHEAD)
@@ -183,7 +190,7 @@ class Shipper:
             await writes.allow(admin)
         elif not await writes.are_stopped(admin):
             await writes.stop(admin)
-        self._unread = False
+        self._unread, self._left_stopped = False, not may_write
 
     async def _push_history(self, history: History) -> None:
         if history.forks:
