@@ -220,7 +220,7 @@ class Timelines:
 
 def _listing(folder: Path) -> list[str]:
     with contextlib.suppress(OSError):
-        return os.listdir(folder)  # noqa: PTH208
+        return os.listdir(folder)
     return []
 
 
