@@ -1,15 +1,22 @@
-"""States that are packed between passes wait for their probe too."""
+"""States leave for a twin only after all the probes, even if they are packed between passes."""
 
 import asyncio
+import contextlib
 import threading
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
+import numpy as np
 import pytest
 
 from enbanc.config import WorkerConfig
+from enbanc.lab.bench.twins import mirror_of
+from enbanc.tuning import Tuning
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
+from enbanc.worker.twins.exchange import Exchange
+from enbanc.worker.watched import Unsound
+from tests.worker.summing import Summing
 from tests.worker.test_holdings import flat
 
 
@@ -39,3 +46,33 @@ async def test_a_parcel_that_was_packed_while_idle_leaves_only_after_its_probe(
         may_end.set()
         await idling
     assert sent() == [parcel]
+
+
+class WrongLater(Summing):
+    """Its fault spares the first 16 positions, and so the short probe."""
+
+    wrong = False
+
+    def save(self, handle, prefix, start):
+        states = super().save(handle, prefix, start)
+        return states + np.float32(self.wrong) * (np.arange(start, len(prefix)) >= 16)
+
+
+@pytest.mark.parametrize("wrong", [False, True])
+async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(tmp_path, wrong) -> None:
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"])
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := WrongLater())}, 1))
+    own, its = (mirror_of(worker.holdings.models[model.fingerprint], at, 1, 100) for at in range(2))
+    giver, taker, line = worker.scorer.exchange, Exchange({0: its}, Tuning()), Mock()
+    worker.scorer._mirrors[0], worker.twins.outgoing[1], own.forest.slots["read"] = own, line, 99
+    giver.link(1)
+    taker.link(0)
+    taker.take(0, 1)
+    giver.hear(1, dict(taker.beats(0, 1, 0))[0], 0)
+    worker.caches.add_chores(giver.give(0))
+    model.wrong = wrong
+    with contextlib.suppress(Unsound):
+        await worker._idle(0)
+    worker.twins.flush()
+    sent = [each.shape[0] for call in line.send_beat.call_args_list for each in call.args[0].parcels]
+    assert sent == ([] if wrong else [99])

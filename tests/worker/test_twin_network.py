@@ -9,10 +9,11 @@ from unittest.mock import Mock
 import pytest
 
 from enbanc.config import ConfigError, WorkerConfig
+from enbanc.coordinator.firms import links
 from enbanc.lab.ports import Ports
 from enbanc.tuning import Tuning
 from enbanc.wire.identity.credentials import Role
-from enbanc.wire.link import Frozen, Linked
+from enbanc.wire.link import Echo, Frozen, Linked
 from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.twins.exchange import Exchange
@@ -74,16 +75,15 @@ async def test_twins_link_and_tell_the_coordinators_who_comes_and_goes(firm: Fir
     await until(lambda: linked(servers[0]) == {1, 2})
 
 
-_UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-70: only a new link tells it")
-
-
-@pytest.mark.parametrize("word", ["heard", "lost", pytest.param("never repeated", marks=_UNHEARD)])
+@pytest.mark.parametrize("word", ["heard", "lost", "never repeated"])
 async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     firm: Firm, monkeypatch, word
 ) -> None:
     monkeypatch.setattr(node, "_PROBE_S", 0.05)
     monkeypatch.setattr(node.Caches, "forget_sessions", forget := Mock())
     credentials = firm.court.issue(Role.FIRM, "a")
+    if word != "never repeated":  # Only then does the coordinator pass it on.
+        monkeypatch.setattr(links, "Echo", lambda sent_at, *_: Echo(sent_at))
 
     def serve(number: int, model: Failing) -> node.Worker:
         settings = {"identity": "", "models": ["m"], "coordinators": [firm.court.address]}
@@ -100,11 +100,8 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     assert not forget.called
     model.wrong = True
     await until(firm.running[0].task.done)
-    if word == "heard":
+    if word != "lost":
         await until(lambda: forget.called)
-    if word == "never repeated":
-        await until(lambda: not sound.scorer.exchange.linked)
-        assert forget.called
     restarted = serve(0, Failing())
     await until(lambda: restarted.scorer.exchange.linked)
     assert forget.call_count == 1

@@ -165,6 +165,8 @@ class ServerReport(msgspec.Struct, tag=2):
     """What is wrong now with its links to its twins."""
     hung: bool = False
     """Whether its pass is overdue. A coordinator that has asked it nothing could not tell."""
+    lapse: _Count = 0
+    """The last of its processes that failed its probes, for any twin that it cannot reach itself."""
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -230,6 +232,8 @@ class Echo(msgspec.Struct, tag=9):
     """The coordinator's Unix time, by which the firms keep their turns in step."""
     may_rest: bool = False
     """The coordinator has so many links that it would rather hear less often from idle ones."""
+    lapses: tuple[_Count, ...] = ()
+    """Those that the firm's other servers have reported."""
 
 
 class Offers(msgspec.Struct, tag=10):

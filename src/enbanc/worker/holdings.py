@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Callable, Container, Mapping, Sequence, Set
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -89,11 +89,11 @@ class Holdings:
         pools = {folder: x.pools[fingerprint] for folder, x in self._held.items() if fingerprint in x.pools}
         return pools.get(self.folders[fingerprint]) if pools else None
 
-    def prove(self, *, fully: bool = False) -> None:
-        """As `Watched.prove`, for every model. It runs on the models' thread."""
+    def prove(self, *, fully: Container[str] = ()) -> None:
+        """As `Watched.prove`, for every model, and `fully` for those named. It runs on the models' thread."""
         for held in list(self._held.values()):
             for name, watched in held.watched.items():
-                watched.prove(held.models[name], fully=fully)
+                watched.prove(held.models[name], fully=name in fully)
 
     def withdraw(self, model: str, in_use: Set[str] | None, now: float) -> bool:
         """Drop a model as if it had not loaded, if no roster needs it and another remains."""

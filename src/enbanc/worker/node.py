@@ -141,7 +141,7 @@ class Worker:
             config, self.scorer.exchange, self._tell, self.asked.set, lambda: bool(self.scorer.homes)
         )
         self.twins.on_lapse = self.caches.forget_sessions
-        self._pacer = Pacer(config, holdings.prove)
+        self._pacer = Pacer(config, self._prove)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = ServerReport()
         self._long_pass_until = 0.0
@@ -161,19 +161,24 @@ class Worker:
         _log.info("serving", models=",".join(self.holdings.models))
         async with asyncio.TaskGroup() as group:
             twins = group.create_task(self.twins.run(self.credentials))
+            dialling = group.create_task(self.dialler.run(lambda: Uplink(self)))
             try:
                 await self._serve(stop)
             except* Unsound:
+                for uplink in list(self.connections):
+                    uplink.send(replace(self._report, lapse=self.dialler.process))
+                    uplink.close("it has failed its probes", flush=True)
+                dialling.cancel()
                 await self.twins.disown(self.dialler.process, self.credentials.folder)
                 raise
+            dialling.cancel()
             twins.cancel()
         return not stop.is_set()
 
     async def _serve(self, stop: asyncio.Event) -> None:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
-            jobs += [self._follow_settings(), self._leases()]
-            jobs += [self.dialler.run(lambda: Uplink(self)), Watch(self, self._report).run(), self._probes()]
+            jobs += [self._follow_settings(), self._leases(), Watch(self, self._report).run(), self._probes()]
             jobs += [self._record.keep()] if self._record else []
             tasks = [group.create_task(job) for job in jobs]
             ends = [group.create_task(event.wait()) for event in (stop, self.spent)]
@@ -213,6 +218,11 @@ class Worker:
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
 
+    def _prove(self) -> None:
+        """States outlive this process at a twin, which may never hear of a later probe."""
+        self.holdings.prove(fully=(givers := self.scorer.exchange.givers))
+        givers.clear()
+
     async def _probes(self) -> NoReturn:
         while True:
             await asyncio.sleep(until_tick(_PROBE_S))
@@ -222,7 +232,7 @@ class Worker:
     async def _prove_fully(self) -> bool:
         """False if a model that no roster needs has failed. That is no reason to stop serving the others."""
         try:
-            await self._pacer.aside(partial(self.holdings.prove, fully=True))
+            await self._pacer.aside(partial(self.holdings.prove, fully=self.holdings.models))
         except Unsound as error:
             if not self.holdings.withdraw(error.model, self._in_use(), time.monotonic()):
                 raise
@@ -374,7 +384,7 @@ class Worker:
         self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
         self._report.load, self._report.taken = self.scorer.load, self.scorer.exchange.taken
         self._report.alarms, self._report.false_alarms = self.twins.alarms, self.twins.false_alarms
-        self._report.twin_faults = self.twins.faults()
+        self._report.twin_faults, self._report.lapse = self.twins.faults(), self.twins.lapse
         self._report.in_long_pass = time.monotonic() < self._long_pass_until
         self._report.hung = 0 < self._long_pass_until < time.monotonic() - SILENCE_S
         for uplink in self._uplinks():
@@ -490,6 +500,8 @@ class Uplink(Channel[ToWorker]):
                 worker.asked.set()
             case Echo(sent_at):
                 self.echo = message
+                for process in message.lapses:
+                    worker.twins.hear_lapse(process)
                 self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
                 if message.clock is not None and trip_s < self._round_trip_s + _PROMPT_ECHO_S:
                     worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2

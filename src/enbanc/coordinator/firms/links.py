@@ -116,6 +116,8 @@ class Links:
         """And when the latest few of its idle ones were asked for an echo."""
         self.left_at: dict[ServerId, float] = {}
         """When each server that has left was last heard."""
+        self.lapses: defaultdict[str, dict[int, int]] = defaultdict(dict)
+        """By firm and server, as in its reports."""
         self.probes: dict[_Claim, bool] = {}
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
@@ -251,8 +253,7 @@ class Downlink(Channel[FromWorker]):
             case ServerReport() if self.hello:
                 self._report = message
                 self.working_at = self.heard_at if message.in_long_pass else self.working_at
-                cover = self._cover() if message.asks_cover else None
-                self.send(Echo(message.sent_at, cover, time.time(), len(self._links.servers) > FEW_LINKS))
+                self._echo(self.hello, message)
                 if message.rests:
                     self.rest(link.REST_S)
                 for lane, (panel, seat) in self._lanes.items():
@@ -466,6 +467,13 @@ class Downlink(Channel[FromWorker]):
     def _is_usable(self, offer: Offer) -> bool:
         """Whether the store has shown that it would be seated. Only then may it enter a roster."""
         return self._links.probes.get(claim := self._claim(offer), self._compared.get(claim, False))
+
+    def _echo(self, hello: Hello, report: ServerReport) -> None:
+        links, cover = self._links, self._cover() if report.asks_cover else None
+        if report.lapse:
+            links.lapses[hello.firm][hello.server] = report.lapse
+        lapses = tuple(each for server, each in links.lapses[hello.firm].items() if server != hello.server)
+        self.send(Echo(report.sent_at, cover, time.time(), len(links.servers) > FEW_LINKS, lapses))
 
     def _cover(self) -> Cover:
         assert self.hello is not None

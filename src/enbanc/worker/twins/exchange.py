@@ -69,6 +69,8 @@ class Exchange:
     def __init__(self, mirrors: Mapping[int, Mirror], tuning: Tuning) -> None:
         self.taken = 0
         """The tokens whose states it has got."""
+        self.givers: set[str] = set()
+        """The models that have packed a parcel since they last passed all their probes. For their thread."""
         self._mirrors, self._tuning = mirrors, tuning
         self._twins: dict[int, _Twin] = {}
         self._spoilt: deque[tuple[_Twin, Mirror, Records]] = deque()
@@ -190,10 +192,18 @@ class Exchange:
                 (size, 0),
                 b"",
             )
-            chores.append(partial(_pack, mirror.model, part, parcel, twin.packed))
+            chores.append(partial(self._pack, mirror.model, part, parcel, twin.packed))
             twin.unsent.append(size * units)
             more = more or not room[number]
         return more
+
+    def _pack(self, model: Model, part: Stretches, parcel: Parcel, packed: deque[Parcel]) -> None:
+        """Each mark of the window needs its parcel. One left empty makes the twin read the texts instead."""
+        self.givers.add(model.fingerprint)
+        try:
+            fill(parcel, model.export(part))
+        finally:
+            packed.append(parcel)
 
     def _ask(self, number: int, model: str, feed: int, wants: Records) -> None:
         self._twins[number].wants.append(Wants(model, feed, wants.tobytes()))
@@ -248,11 +258,3 @@ class Exchange:
 
 def _units(state_bytes: int) -> int:
     return max(-(-state_bytes // _UNIT_BYTES), 1)
-
-
-def _pack(model: Model, part: Stretches, parcel: Parcel, packed: deque[Parcel]) -> None:
-    """Each mark of the window needs its parcel. One left empty makes the twin read the texts instead."""
-    try:
-        fill(parcel, model.export(part))
-    finally:
-        packed.append(parcel)
