@@ -107,3 +107,29 @@ async def test_a_worker_does_not_outlive_its_dispute_whatever_it_scores(court: C
     await vetting.review()
     async with asyncio.timeout(60):
         assert await running
+
+
+@pytest.mark.parametrize("missed", ["an open dispute", "a settled one", "one that was found elsewhere"])
+async def test_a_twin_that_missed_a_dispute_drops_what_it_took(court: Court, missed: str) -> None:
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    config = WorkerConfig(firm="a", server=2, identity="", models=["m"], coordinators=[court.address])
+    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}, 1))
+    worker.scorer.exchange.taken, lanes_when_dropped = 1, []
+    worker.caches.forget_sessions = lambda: lanes_when_dropped.append(len(worker.routes))
+    present = missed == "one that was found elsewhere"
+    await standings.dispute(SERVER, "it disagreed", 7)
+    if missed == "a settled one":
+        await standings.settle(SERVER)
+        await standings.take_number(SERVER, 2, ())
+    if not present:
+        await vetting.review()
+    running = asyncio.create_task(worker.run(asyncio.Event()))
+    try:
+        await until(lambda: worker.routes)
+        await vetting.review()
+        for link in court.links.servers.values():
+            link.send(Notice("all has been said"))
+        await until(lambda: worker.notices)
+        assert lanes_when_dropped == [present]
+    finally:
+        running.cancel()

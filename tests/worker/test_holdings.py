@@ -173,3 +173,14 @@ async def test_only_a_model_that_is_in_use_ends_the_server_by_going_wrong(court,
     used.probabilities = spare.probabilities
     with pytest.raises(node.Unsound):
         await probes
+
+
+async def test_a_process_in_which_a_spare_model_went_wrong_loads_none_and_ends_if_it_is_needed(monkeypatch):
+    monkeypatch.setattr(holdings_module, "load_model", lambda folder: flat(folder.name))
+    holdings = Holdings({"used": flat("used"), "spare": flat("spare")}, 1)
+    assert holdings.withdraw("spare", {"used"})
+    for now in range(3):
+        await holdings.follow(lambda: ["used", "spare", "copy"], {"used"}, now * 3600)
+    assert [offer.model for offer in holdings.offers] == ["used"]
+    with pytest.raises(node.Unsound):
+        await holdings.follow(lambda: ["used", "spare"], {"used", "spare"}, 0)

@@ -16,7 +16,7 @@ from enbanc.models.offers import offers_of
 from enbanc.wire.link import MAX_MODELS, Offer
 from enbanc.worker.pool import Limits, Pool, Pooled
 from enbanc.worker.threads import guarded
-from enbanc.worker.watched import Watched
+from enbanc.worker.watched import Watched, unsound
 
 _UNUSED_S = 5.0
 """How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
@@ -40,6 +40,8 @@ class Holdings:
         self._held = {folder: self._hold(model) for folder, model in models.items()}
         self._needed_at: dict[str, float] = {}
         self._failed_at: dict[str, float] = {}
+        self._withdrawn: set[str] = set()
+        """The models that have gone wrong here. Nothing could vouch for one that was loaded after that."""
         self._complaint = ""
         self.successors: dict[str, str] = {}
         """As in a coordinator's `Notice`."""
@@ -95,24 +97,25 @@ class Holdings:
             for name, watched in held.watched.items():
                 watched.prove(held.models[name], fully=name in fully)
 
-    def withdraw(self, model: str, in_use: Set[str] | None, now: float) -> bool:
-        """Drop a model as if it had not loaded, if no roster needs it and another remains."""
+    def withdraw(self, model: str, in_use: Set[str] | None) -> bool:
+        """Drop a model that has gone wrong, if no roster needs it and another remains."""
         folders = {folder: held for folder, held in self._held.items() if model in held.models}
         needed = in_use is None or any(in_use & held.models.keys() for held in folders.values())
         if needed or len(folders) == len(self._held):
             return False
         for folder in folders:
-            del self._held[folder]
-            self._failed_at[folder] = now
-            _log.info("model dropped", model=model, folder=folder)
+            self._withdrawn.update(self._held.pop(folder).models)
+            _log.error("model dropped, and none is loaded until a restart", model=model, folder=folder)
         return True
 
     async def follow(self, listed: Callable[[], Sequence[str]], in_use: Set[str] | None, now: float) -> None:
         """Drop the unlisted models that no roster needs, and load one that is newly listed.
 
         Taking a model from a roster would pause every firm, so that waits for the roster to drain.
-        `in_use` is None while no coordinator has said which are.
+        `in_use` is None while no coordinator has said which are. Raises Unsound if one was withdrawn.
         """
+        if needed := self._withdrawn.intersection(in_use or ()):
+            raise unsound(min(needed), "a roster now needs it")
         try:
             folders, self._complaint = listed(), ""
         except Exception as error:  # a parser can fail in many ways on a file that is being edited
@@ -129,7 +132,7 @@ class Holdings:
         self._failed_at = {folder: at for folder, at in self._failed_at.items() if folder in folders}
         for folder in folders:
             due = now - self._failed_at.get(folder, -math.inf) >= _RETRY_S
-            if folder not in self._held and due and len(self._held) < MAX_MODELS:
+            if folder not in self._held and due and len(self._held) < MAX_MODELS and not self._withdrawn:
                 await self._load(folder, now)
                 return
 

@@ -175,6 +175,11 @@ class Worker:
             twins.cancel()
         return not stop.is_set()
 
+    def drop_states_of(self, server: int) -> None:
+        """Any session may rest on those that came from a twin."""
+        if self.scorer.exchange.taken or server == self.config.server:
+            self.caches.forget_sessions()
+
     async def _serve(self, stop: asyncio.Event) -> None:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
@@ -234,7 +239,7 @@ class Worker:
         try:
             await self._pacer.aside(partial(self.holdings.prove, fully=self.holdings.models))
         except Unsound as error:
-            if not self.holdings.withdraw(error.model, self._in_use(), time.monotonic()):
+            if not self.holdings.withdraw(error.model, self._in_use()):
                 raise
             return False
         return True
@@ -517,9 +522,10 @@ class Uplink(Channel[ToWorker]):
                     for uplink in worker.connections - {self}:
                         uplink.send(message)
                     worker.accusations.hold(message)
-                    if worker.scorer.exchange.taken or message.server == worker.config.server:
-                        worker.caches.forget_sessions()  # Some may rest on that server's states.
+                    worker.drop_states_of(message.server)
             case Recorded(accused):
+                if worker.accusations.is_news(accused):
+                    worker.drop_states_of(accused.server)
                 worker.accusations.drop(accused)
             case Revocations(pem):
                 worker.credentials.learn(pem)

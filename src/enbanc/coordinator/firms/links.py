@@ -50,6 +50,7 @@ from enbanc.wire.link import (
     Notice,
     Offer,
     Offers,
+    Recorded,
     Release,
     Serve,
     ServerReport,
@@ -190,8 +191,10 @@ class Links:
         elif tenure.holder in before.spent or at < self._tenure_at.get(server, at):
             return
         self.tenures[server], self._tenure_at[server] = tenure, at
-        if tenure != before and server in self.servers:
-            self.servers[server].review()
+        if tenure != before:
+            for (firm, _), each in list(self.servers.items()):
+                if firm == server.firm:
+                    each.review()
 
     def processes(self) -> frozenset[int]:
         """Those that we hear."""
@@ -245,6 +248,8 @@ class Downlink(Channel[FromWorker]):
         self._objection = ""
         self._compared: dict[_Claim, bool] = {}
         """As `Links.probes`, for its offers that no roster in use has pinned."""
+        self._recorded: set[Accused] = set()
+        """The firm's stored disputes that it has been told of."""
         self._errand: asyncio.Task[None] | None = None
         self._renew_at = 0.0
 
@@ -368,6 +373,7 @@ class Downlink(Channel[FromWorker]):
         """Sit on exactly the panels that this server may sit on."""
         assert self.hello is not None
         links, hello = self._links, self.hello
+        self._recall_disputes(hello.firm)
         name = ServerId(hello.firm, hello.server)
         disputed, tenure = name in links.disputed, links.tenures.get(name, Tenure())
         spent = hello.process in tenure.spent
@@ -459,6 +465,14 @@ class Downlink(Channel[FromWorker]):
             rests=self.rests,
             twin_faults=report.twin_faults,
         )
+
+    def _recall_disputes(self, firm: str) -> None:
+        """It may have been away for one, and must drop what it took from the accused before it is seated."""
+        tenures = ((name.number, each) for name, each in self._links.tenures.items() if name.firm == firm)
+        stored = {Accused(server, number) for server, each in tenures for number in each.disputes}
+        for accused in stored - self._recorded:
+            self.send(Recorded(accused))
+        self._recorded = stored
 
     def _claim(self, offer: Offer) -> _Claim:
         assert self.hello is not None

@@ -5,6 +5,7 @@ from collections.abc import Callable, Container
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from enbanc.store.base import Store
 from enbanc.store.checksums import checked, unsound
@@ -14,7 +15,7 @@ from enbanc.store.tables.ledger import DISPUTE
 
 _CAP, _TENURE, _SETTLED = "standing/cap/", "standing/tenure/", "settled/"
 _REMEMBERED = 8
-"""Of a server's processes."""
+"""Of a server's processes, and of its disputes."""
 _CONTENT = checked("documents", "content")
 _STANDING = proving(
     f"""SELECT name, {_CONTENT} FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'
@@ -46,6 +47,8 @@ class Tenure(msgspec.Struct, frozen=True):
     seated: tuple[int, ...] = ()
     spent: tuple[int, ...] = ()
     """Those from before a dispute that no hearing cleared. No check of another process vouches for them."""
+    disputes: tuple[int, ...] = ()
+    """The numbers of its latest, settled or not, for the twins that were away and still have its states."""
 
     @property
     def holder(self) -> int | None:
@@ -58,6 +61,10 @@ class Standing(NamedTuple):
     """The servers that must not be used, and why."""
     caps: dict[ServerId, Cap]
     tenures: dict[ServerId, Tenure]
+
+
+def _with_latest(number: int, earlier: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(dict.fromkeys((number, *earlier)))[:_REMEMBERED]
 
 
 class Standings:
@@ -95,11 +102,12 @@ class Standings:
                 WHERE documents.name = $1""",
             *(f"{DISPUTE}{server}", f"{reason}\0{number}\0".encode(), f"{_SETTLED}{server}/{number}"),
         )
+        await self._revise(server, lambda old: replace(old, disputes=_with_latest(number, old.disputes)))
         await self._store.registry.note_change()
 
     async def settle(self, server: ServerId) -> None:
         """Trust the server again, in any process that has not served yet."""
-        await self._revise(server, lambda old: Tenure(spent=old.seated + old.spent[:_REMEMBERED]))
+        await self._revise(server, lambda old: Tenure((), old.seated + old.spent[:_REMEMBERED], old.disputes))
         registry = self._store.registry
         for number in set((await registry.get(f"{DISPUTE}{server}") or b"").split(b"\0")[1::2]):
             await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
@@ -129,7 +137,7 @@ class Standings:
         def taken(old: Tenure) -> Tenure:
             if process in old.spent or old.holder in running:
                 return old
-            return Tenure(tuple(dict.fromkeys((process, *old.seated)))[:_REMEMBERED], old.spent)
+            return replace(old, seated=_with_latest(process, old.seated))
 
         return await self._revise(server, taken)
 
