@@ -4,6 +4,6 @@
 
 **Cause.** Every failed probe ended the process.
 
-**Fix.** A model that no roster needs is dropped and no longer offered, and the others are probed at once. It is loaded again after a minute, like one that failed to load.
+**Fix.** A model that no roster needs is dropped and no longer offered, and the others are probed at once. Loading it again after a minute caused [WRONG-75](bug-wrong-75-reloaded-spare.md).
 
 **Test.** `test_only_a_model_that_is_in_use_ends_the_server_by_going_wrong`.

@@ -1,8 +1,9 @@
-"""States leave for a twin only after all the probes, even if they are packed between passes."""
+"""States pass between twins only after all the probes, and never from a server that is accused."""
 
 import asyncio
 import contextlib
 import threading
+import time
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
@@ -12,8 +13,11 @@ import pytest
 from enbanc.config import WorkerConfig
 from enbanc.lab.bench.twins import mirror_of
 from enbanc.tuning import Tuning
+from enbanc.wire.link import Accused
+from enbanc.worker import node
+from enbanc.worker.cache import run_chores
 from enbanc.worker.holdings import Holdings
-from enbanc.worker.node import Worker
+from enbanc.worker.node import Uplink, Worker
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.watched import Unsound
 from tests.worker.summing import Summing
@@ -76,3 +80,22 @@ async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(
     worker.twins.flush()
     sent = [each.shape[0] for call in line.send_beat.call_args_list for each in call.args[0].parcels]
     assert sent == ([] if wrong else [99])
+
+
+@pytest.mark.parametrize("accused", [1, 2])
+async def test_a_silent_coordinators_mirror_takes_nothing_from_an_accused_twin(tmp_path, accused) -> None:
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"], server=3)
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}, 1))
+    its, own = (mirror_of(model, at, 1, 100) for at in range(2))
+    giver, taker, uplink = Exchange({0: its}, Tuning()), worker.scorer.exchange, Uplink(worker)
+    worker.scorer._mirrors[0], worker.routes[0], its.forest.slots["read"] = own, (uplink, 1, "m"), 99
+    own.sources = np.frombuffer(bytes([1]), np.uint8)
+    giver.link(3)
+    taker.link(1)
+    taker.take(now := time.monotonic(), 1)
+    giver.hear(3, dict(taker.beats(now, 1, 1))[1], now)
+    run_chores(giver.give(now))
+    uplink.on_message(Accused(accused, 7))
+    taker.deliver(1, *dict(giver.beats(now, 1, 3))[3].parcels, now)
+    taker.take(now + node._BUSY_S, 1)
+    assert taker.taken == (0 if accused == 1 else 99)

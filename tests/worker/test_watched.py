@@ -85,3 +85,9 @@ def test_lists_outlast_the_back_ends_next_call(served):
     first, right = served.score(asking({1: TEXT})), MadeUp(0).score(asking({1: TEXT}))
     served.score(asking({2: TEXT + 9}))
     assert first.entries.tolist() == right.entries[: right.ends[-1]].tolist()
+
+
+def test_a_model_that_fails_on_its_probes_amid_a_pass_has_gone_wrong(served, monkeypatch):
+    monkeypatch.setattr(Accelerated, "probabilities", lambda *_: 1 / 0)
+    with pytest.raises(Unsound):
+        containment.score(served, asking({1: TEXT}))

@@ -12,6 +12,7 @@ from enbanc.decoding.arrays import I32, Batch, Lists, joined
 from enbanc.decoding.proof import well_formed
 from enbanc.models.base import Model
 from enbanc.models.probe import probe
+from enbanc.worker.watched import unsound
 
 _NO_LIST = Lists(np.zeros(2, np.int64), np.zeros(0, np.int64), np.zeros(1))
 _log = structlog.get_logger()
@@ -30,13 +31,16 @@ def read(model: Model, handle: int, prefix: I32) -> None:
 def score(model: Model, batch: Batch) -> tuple[Lists, list[int]]:
     """The lists, and the positions that the model cannot score, whose lists are empty.
 
-    Raises only if the model now fails on the probes too. Then the fault is this server's and no session's,
-    and the sessions should go to its twin or wait for its restart.
+    Raises Unsound only if the model now fails on the probes too. Then the fault is this server's and no
+    session's, and the sessions should go to its twin or wait for its restart.
     """
     failed: list[int] = []
     lists = _score_part(model, batch, 0, len(batch.asks), failed)
     if failed:
-        probe(model)
+        try:
+            probe(model)
+        except Exception as error:
+            raise unsound(model.fingerprint, "it fails on its probes") from error
     return lists, failed
 
 

@@ -176,7 +176,9 @@ class Worker:
         return not stop.is_set()
 
     def drop_states_of(self, server: int) -> None:
-        """Any session may rest on those that came from a twin."""
+        """Any session may rest on those that came from a twin. Not every coordinator need know of it yet."""
+        if self.routes:
+            self.scorer.exchange.shun(server, time.monotonic())
         if self.scorer.exchange.taken or server == self.config.server:
             self.caches.forget_sessions()
 

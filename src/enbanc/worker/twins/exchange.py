@@ -6,7 +6,7 @@ whatever has been late for much longer than reading would take.
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -34,6 +34,7 @@ _PARCEL_BYTES, _MOST_PARCELS = 16 << 20, 16
 _PARTS = 4
 """A window goes in at least so many parcels. As one, it would leave the port idle until acknowledged."""
 _SHUNNED_S = 60.0
+"""It must outlast the link of a silent coordinator, whose mirrors may name an accused twin as a source."""
 _MOST_WAITING = 4096
 _EARLY_S = 0.6
 """The longest that a parcel waits for its mirror to hear of its tokens."""
@@ -46,8 +47,6 @@ _PRESSING = 2048
 class _Twin:
     window: Window = field(default_factory=lambda: Window(least=256, first=8192, most=24576, target_s=0.3))
     transit: Transit = field(default_factory=Transit)
-    shunned_until: float = -math.inf
-    """Its states did not fit the model."""
     its_wants: list[Wants] = field(default_factory=list)
     arrived: list[tuple[Parcel, Records, States, float]] = field(default_factory=list)
     taken: list[float] = field(default_factory=list)
@@ -73,7 +72,8 @@ class Exchange:
         """The models that have packed a parcel since they last passed all their probes. For their thread."""
         self._mirrors, self._tuning = mirrors, tuning
         self._twins: dict[int, _Twin] = {}
-        self._spoilt: deque[tuple[_Twin, Mirror, Records]] = deque()
+        self._shunned_until: defaultdict[int, float] = defaultdict(lambda: -math.inf)
+        self._spoilt: deque[tuple[int, Mirror, Records]] = deque()
         """What the model has refused. Its thread adds to it."""
         self._sent_at = self._reviewed_at = -math.inf
 
@@ -97,6 +97,10 @@ class Exchange:
             for name in ("asked", "asker"):
                 mirror.books[name][mirror.books[name] == number] = NONE
 
+    def shun(self, number: int, now: float) -> None:
+        """Take nothing from that twin for a while, even if it is linked anew."""
+        self._shunned_until[number] = now + _SHUNNED_S
+
     def hear(self, number: int, beat: Beat, now: float) -> None:
         """Its parcels are delivered apart."""
         twin = self._twins[number]
@@ -119,11 +123,12 @@ class Exchange:
         The chores put the states in the model's cache.
         """
         while self._spoilt:
-            twin, mirror, stretches = self._spoilt.popleft()
-            twin.shunned_until, slots = now + _SHUNNED_S, mirror.forest.slots
+            number, mirror, stretches = self._spoilt.popleft()
+            self.shun(number, now)
+            slots = mirror.forest.slots
             slots["read"][np.isin(slots["handle"], stretches["handle"])] = 0
         chores = [chore for number in self._twins for chore in self._unpack(number, now)]
-        usable = sum(1 << at for at, x in self._twins.items() if now >= x.shunned_until)
+        usable = sum(1 << at for at in self._twins if now >= self._shunned_until[at])
         behind = sum(mirror.behind for mirror in self._mirrors.values())
         patience_s = self._tuning.state_patience_s + self._tuning.state_slower * behind * token_s
         if review := now >= self._reviewed_at + self._tuning.copies_every_s:
@@ -228,10 +233,10 @@ class Exchange:
                 twin.arrived.append((parcel, runs, states, arrived_at))
                 continue
             twin.taken.append(arrived_at)
-            if mirror is None or mirror.model.fingerprint != parcel.model:
+            if mirror is None or now < self._shunned_until[number] or mirror.model.fingerprint != parcel.model:
                 stops = np.array([(handle, 0, NONE, False) for handle in runs["handle"]], WANT)
             elif states.nbytes != len(states) * mirror.model.state_bytes:
-                twin.shunned_until = now + _SHUNNED_S
+                self.shun(number, now)
                 continue
             else:
                 forest, mirror.rests = mirror.forest, False
@@ -241,19 +246,18 @@ class Exchange:
                     part = Stretches(forest.tokens, stretches)
                     self.taken += (size := int(np.count_nonzero(used)))
                     opened = partial(unpacked, mirror.model, parcel, states)
-                    yield partial(
-                        self._absorb, twin, mirror, part, opened, slice(None) if size == len(used) else used
-                    )
+                    rows = slice(None) if size == len(used) else used
+                    yield partial(self._absorb, number, mirror, part, opened, rows)
             if len(stops):
                 self._ask(number, parcel.model, parcel.feed, stops)
 
     def _absorb(
-        self, twin: _Twin, mirror: Mirror, part: Stretches, opened: Callable[[], States], used: Flags | slice
+        self, number: int, mirror: Mirror, part: Stretches, opened: Callable[[], States], used: Flags | slice
     ) -> None:
         if not containment.attempt("absorb", lambda: mirror.model.absorb(part, opened()[used])):
             for handle in part.rows["handle"].tolist():
                 containment.forget(mirror.model, handle)
-            self._spoilt.append((twin, mirror, part.rows))
+            self._spoilt.append((number, mirror, part.rows))
 
 
 def _units(state_bytes: int) -> int:
