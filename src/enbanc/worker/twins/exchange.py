@@ -225,7 +225,7 @@ class Exchange:
             twin.its_wants.clear()
 
     def _unpack(self, number: int, now: float) -> Iterator[Chore]:
-        twin = self._twins[number]
+        twin, shunned = self._twins[number], now < self._shunned_until[number]
         arrived, twin.arrived = twin.arrived, []
         for parcel, runs, states, arrived_at in arrived:
             mirror = self._mirrors.get(parcel.feed)
@@ -233,7 +233,7 @@ class Exchange:
                 twin.arrived.append((parcel, runs, states, arrived_at))
                 continue
             twin.taken.append(arrived_at)
-            if mirror is None or now < self._shunned_until[number] or mirror.model.fingerprint != parcel.model:
+            if mirror is None or shunned or mirror.model.fingerprint != parcel.model:
                 stops = np.array([(handle, 0, NONE, False) for handle in runs["handle"]], WANT)
             elif states.nbytes != len(states) * mirror.model.state_bytes:
                 self.shun(number, now)
