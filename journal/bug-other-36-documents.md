@@ -24,6 +24,8 @@ The help of `archive_days`, `max_entries`, `ca revoke` and `--revive-deleted` la
 **Test.** `test_the_manual_names_only_files_headings_and_tests_that_exist` checks only links and names.
 
 **Left.** Several pages agree only because each now names the exception, which the product still has: a faulty server, a failing archive, a session with no copy, a flood, and a restart's further scores.
-`ca revoke` still says "for good", which [LEAK-23](bug-leak-23-forgotten-hides.md) breaks. The page asks whether to delete a draft "for good", though the operator can bring it back.
+`ca revoke` and the page's Delete dialog no longer say "for good", since a restore can undo either.
+
+The fixes of WRONG-42 and WRONG-62 had left no test in which a stopped revision strikes deleted words. `test_a_stopped_revision_strikes_a_deleted_phrase_once_it_has_repeated_a_later_sentence` and `test_a_stopped_revision_strikes_a_deleted_passage_once_it_is_finished` now do.
 
 **Cost.** None.

@@ -428,6 +428,7 @@ The README's known issues say which are still open.
 - [WRONG-70: a twin kept the states of a server that failed its probes](bug-wrong-70-states-of-an-unsound-twin.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-71: a stopped revision doubled or dropped a sentence that moved within another](bug-wrong-71-moved-within-another.md)
+- [WRONG-74: an item's number disguised a move in a stopped revision](bug-wrong-74-numbered-items.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)
@@ -474,6 +475,9 @@ The README's known issues say which are still open.
 - [LEAK-62: some cancels left the prefill of their text](bug-leak-62-other-cancels.md)
 - [LEAK-63: a request under way missed a Hide in a branch of its family](bug-leak-63-kindred-race.md)
 - [LEAK-64: with no matter, a prefill's Hide went with the prefill](bug-leak-64-prefill-without-matter.md)
+- [LEAK-67: a restore lost a later Hide with no matter, and did not tell her](bug-leak-67-lost-family.md)
+- [LEAK-68: a hidden term went out where HTML or a link escaped it](bug-leak-68-escapes.md)
+- [LEAK-70: a blank page dropped a Hide that was made in a sibling](bug-leak-70-lost-kin.md)
 - [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)

@@ -63,6 +63,16 @@ async def test_she_is_told_though_her_hide_is_later_than_the_record(rig: Rig, to
         await (await again(rig.user, new)).call("POST", "/v1/sessions", 400, json=ASKED)
 
 
+async def test_she_is_told_of_a_lost_hide_in_a_continuation_with_no_matter(
+    rig: Rig, tokenizer: Tokenizer
+) -> None:
+    asked = {"prompt": "The heron pays", "parent": await rig.user.create("The heron")}
+    await backups.back_up(OLD, BACKUP)
+    await rig.user.create(**asked, mask={"hide": ["heron"]})
+    async with restored(tokenizer, OLD) as new:
+        await (await again(rig.user, new)).call("POST", "/v1/sessions", 400, json=asked)
+
+
 UNKNOWN = pytest.mark.xfail(
     strict=True, reason="LEAK-23: nothing knows of a rule that is later than the record"
 )

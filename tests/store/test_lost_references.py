@@ -9,6 +9,7 @@ from enbanc.store import Store, StoreError, open_store
 from enbanc.store.backup import backups
 from enbanc.store.integrity import repair
 from enbanc.store.integrity.inventory import Loss
+from enbanc.store.tables.families import kin_of
 from enbanc.store.tables.scopes import NEW, Change, Choice
 from enbanc.store.tables.sessions import Conditions
 from tests.store.harm import lose, unrepaired
@@ -50,6 +51,18 @@ async def test_hides_last_as_long_as_a_session_whose_reference_is_lost(
     assert await is_all_erased(store)
     assert not await store.database.read("SELECT 1 FROM inventory WHERE kind = 'scopes' OR user_id = 'ann'")
     assert await repair.check(address) == []
+
+
+@pytest.mark.parametrize("table", ["scopes", *RECORDS])
+async def test_a_family_is_found_by_its_origin_whichever_record_is_lost(
+    store: Store, address: str, table: str
+) -> None:
+    change = Change({"nest": 0, "origin-a": None}, [Choice(("heron",), NEW)])
+    session, _ = await store.sessions.create(request(), conditions=Conditions(change=change))
+    await lose(
+        store, address, table, RECORDS.get(table, "scope = $1"), session.id if table in RECORDS else "nest"
+    )
+    assert await kin_of(store.database, "ann", ["origin-a"]) == {"nest": 1}
 
 
 @pytest.mark.parametrize("deleted_before", [False, True])

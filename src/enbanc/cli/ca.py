@@ -80,9 +80,9 @@ def revoke(
     store: Annotated[str, typer.Option(envvar="ENBANC_STORE", help="The store's URL.")],
     folder: Folder,
 ) -> None:
-    """Revoke certificates for good. Their connections end within seconds.
+    """Revoke certificates. Their connections end within seconds.
 
-    After a restore, repeat any revocation that it did not know of.
+    No command takes it back. After a restore, repeat any revocation that it did not know of.
     """
 
     async def publish() -> bytes:

@@ -5,9 +5,11 @@ Nothing here is cached between calls: a quick answer would show what another use
 
 import bisect
 import functools
+import html
 import re
 import unicodedata
 from collections.abc import Callable
+from urllib.parse import unquote
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,6 +38,8 @@ _OFF_THE_LINE = "<super>", "<sub>"
 _SHORT = 1000
 """Characters, below which arrays cost more than they save."""
 _BETWEEN_DIGITS = re.compile(r"(?<=\d)(\W)(?=\d)")
+_ESCAPE = re.compile(r"(?ai)&#?\w{1,31};|%(?!20)[0-7][\da-f]|%[c-f][\da-f](?:%[89ab][\da-f]){1,3}")
+"""One character, as HTML or a link writes it. `plain` reads %20."""
 
 
 _Codes = NDArray[np.uint32]
@@ -55,6 +59,10 @@ class View:
         while _OPTIONAL_MARK.match(self._original, end):
             end += 1
         return self._origins[start], end
+
+    def source(self, offset: int) -> int:
+        """Where the character at that offset came from."""
+        return self._origins[offset]
 
     def place(self, offset: int) -> int:
         """Where the character at that offset of the original went, or else the next that was kept."""
@@ -87,6 +95,22 @@ def plain(text: str) -> View:
     is_one_escape = (ends - starts == 3) & (codes[starts] == ord("%"))
     codes[starts] = np.where(has_break, ord("\n"), np.where(is_one_escape, ord(" "), ord("\t")))
     return _view(text, np.delete(codes, dropped), np.delete(origins, dropped))
+
+
+def unescaped(text: str) -> View | None:
+    """With &amp; and %26 as &, and so on. None if it has no such. Its end has a `source` too."""
+    pieces, escapes, at = list[str](), list[tuple[int, int]](), 0
+    for found in _ESCAPE.finditer(text):
+        if len(meant := html.unescape(unquote(found[0]))) == 1:
+            pieces += text[at : found.start()], meant
+            escapes.append(found.span())
+            at = found.end()
+    if not escapes:
+        return None
+    is_kept = np.ones(len(text) + 1, bool)
+    for start, end in escapes:
+        is_kept[start + 1 : end] = False
+    return View(text, "".join(pieces) + text[at:], lambda: np.flatnonzero(is_kept))
 
 
 def letters(plain_text: str) -> View:

@@ -72,8 +72,13 @@ async def test_an_old_draft_does_not_undo_a_later_hide(page: Page, rig: Rig, aga
     assert later["terms"] == {"hide": ["Ida Marlowe"], "release": []}
 
 
-async def test_another_seed_heeds_a_later_hide_in_a_draft_with_no_matter(page: Page, rig: Rig) -> None:  # noqa: F811
-    old = await rig.user.create("The osprey pays the heron", mask={"hide": ["heron"]})
+@pytest.mark.parametrize("matter", ["", "Sale"])
+async def test_another_seed_heeds_a_later_hide_in_a_draft_with_no_matter(
+    page: Page,  # noqa: F811
+    rig: Rig,
+    matter: str,
+) -> None:
+    old = await rig.user.create("The osprey pays the heron", matter=matter, mask={"hide": ["heron"]})
     await rig.user.create("The osprey pays", parent=old, mask={"hide": ["osprey"]})
     await sign_in(page, rig.url, rig.user.key)
     await page.goto(f"{rig.url}/#/draft/{old}")

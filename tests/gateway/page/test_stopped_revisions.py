@@ -10,9 +10,10 @@ import pytest
 from playwright.async_api import Page, expect
 
 from enbanc.domain.layouts import lay_out
+from enbanc.domain.turn import Turn
 from tests.gateway.page.browser import NEEDS_BROWSER, button, sign_in
 from tests.gateway.page.test_instructions import serve_chat
-from tests.gateway.page.test_revisions import cut_off, write
+from tests.gateway.page.test_revisions import cut_off, struck, write
 from tests.gateway.rig import Rig
 
 SENTENCES = [
@@ -113,6 +114,54 @@ def test_a_change_counts_from_the_end_of_the_next_sentence_that_is_unchanged() -
         found = cut_off(CLAUSE, new[:end])
         assert found.accepted() == (new if end >= shown else CLAUSE)
         assert found.unplaced == ("" if end >= shown or CLAUSE.startswith(new[:end]) else new[:end])
+
+
+@pytest.mark.parametrize("label", ["5.{} ", "{}. ", "({}) "])
+@pytest.mark.parametrize(
+    ("old", "new", "words"),
+    [
+        ([A, H, "No refunds.", G], [f"{A[:-1]}, and no refunds.", H, G], "refunds"),
+        (
+            [A, "It shall not assign.", H, "It shall not sublet.", G],
+            [A, "It shall not sublet.", H, "It shall not assign.", G],
+            "sublet",
+        ),
+    ],
+    ids=["joined", "swapped"],
+)
+def test_an_items_number_does_not_disguise_a_move(
+    label: str, old: list[str], new: list[str], words: str
+) -> None:
+    marks = ["i", "ii", "iii", "iv", "v"] if "(" in label else "12345"
+    before, after = (
+        "\n\n".join(label.format(marks[at]) + x for at, x in enumerate(each)) for each in (old, new)
+    )
+    for end in range(len(after) + 1):
+        assert cut_off(before, after[:end]).accepted().count(words) == 1, after[:end]
+
+
+def test_a_stopped_revision_strikes_a_deleted_phrase_once_it_has_repeated_a_later_sentence() -> None:
+    phrase = ", at its own cost and in line with good practice in the trade,"
+    new = CLAUSE.replace(phrase, "")
+    for end in range(len(new) + 1):
+        found, is_shown = cut_off(CLAUSE, new[:end]), end >= new.index(C) + len(C)
+        assert (struck(found), found.accepted()) == (([phrase], new) if is_shown else ([], CLAUSE))
+
+
+async def test_a_stopped_revision_strikes_a_deleted_passage_once_it_is_finished(
+    rig: Rig, tmp_path: Path
+) -> None:
+    await serve_chat(rig, tmp_path)
+    first = await stopped(rig, CLAUSE, f"{A} {F}")
+    messages = [*lay_out("revise", CLAUSE, "Shorten it"), Turn("assistant", f"{A} {F}")]
+    body = {"messages": msgspec.to_builtins(messages), "parent": first}
+    second = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]
+    await write(rig, second, f" {G} {H}", ends=True)
+    for session, deleted, clause in (first, [], CLAUSE), (second, [B, C, D, E], f"{A} {F} {G} {H}"):
+        file = await tracked(rig, session)
+        gone = docx.Document(io.BytesIO(file)).element.xpath(".//w:delText/text()")
+        assert "".join(gone).strip(". ") == " ".join(deleted).strip(".")
+        assert accepted_paragraphs(file)[-1] == clause
 
 
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:

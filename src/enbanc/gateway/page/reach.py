@@ -13,6 +13,8 @@ _ENDS = frozenset(".;:?!\u3002\uff1b")
 _SHORTEST = 4
 """Words and marks in a sentence. Fewer confirm no change, and a mere number counts with what follows."""
 _WORD = re.compile(r"[^\W\d]{2}")
+_NUMBERING = re.compile(r"[\W\d]*|\w|[ivx]+")
+"""The words and marks that number an item. A moved item gets other ones."""
 _ALIKE = 0.5
 _MOST_STEPS = 1_000_000
 
@@ -49,7 +51,8 @@ def settled(old: Sequence[str], new: Sequence[str]) -> tuple[int, int]:
         if best < done or not is_version:
             continue
         written.add(best)
-        confirms = own == traits[best] and end - start >= _SHORTEST and best >= joined
+        is_same = _plain(new[start:end]) == _plain(old[earlier[best].start : earlier[best].stop])
+        confirms = is_same and end - start >= _SHORTEST and best >= joined
         if confirms and written == set(range(done, best + 1)):
             before |= dict.fromkeys(written, places)
             places, done, written = (earlier[best].stop, end), best + 1, set()
@@ -61,8 +64,12 @@ def _sentences(words: Sequence[str]) -> list[range]:
     return [range(start, end) for start, end in bounds if start < end]
 
 
+def _plain(words: Sequence[str]) -> list[str]:
+    return [word.strip().casefold() for word in words]
+
+
 def _traits(words: Sequence[str]) -> Counter[object]:
-    plain = [word.strip().casefold() for word in words]
+    plain = list(itertools.dropwhile(_NUMBERING.fullmatch, _plain(words))) or _plain(words)
     return Counter([*plain, *itertools.pairwise(["", *plain])])
 
 

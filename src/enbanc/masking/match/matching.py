@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from enbanc.domain.request import RequestError
-from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs
+from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs, unescaped
 from enbanc.masking.detect.runs import FORMS, JOINED_FORMS
 from enbanc.masking.detect.sentences import keeps_its_stop
 from enbanc.masking.match.dictionary import lemmas
@@ -70,6 +70,7 @@ class Haystack:
     """A text from `start` on, folded once. Its first `same` characters have been searched before.
 
     What follows those cannot sway a match that ends by `settled`. The other places are the new ones.
+    A text with escapes such as &amp; is searched both as it is and as it reads, and none of it is settled.
     """
 
     def __init__(self, text: str, ordinary: Ordinary, effort: Effort, start: int = 0, same: int = 0) -> None:
@@ -78,9 +79,10 @@ class Haystack:
         self._spelled_out = letters_spelled_out(text, self._plain)
         self._mark_edges = edges_of_marks(text, self._plain)
         self._letters = letters(self._plain.text)
+        self._unescaped = unescaped(text)
         self._places: dict[View, tuple[Places, int]] = {}
         unsure = self._plain.place(same - start) - _SWAY
-        has_lead = self._letters.place(unsure) > 2 * _SWAY
+        has_lead = self._letters.place(unsure) > 2 * _SWAY and not self._unescaped
         self.settled = start + self._plain.original(unsure, unsure + 1)[0] if has_lead else 0
         self._new = self._plain.place(self.settled - start)
 
@@ -106,6 +108,22 @@ class Haystack:
                 yield self._place(end, start, end + len(more) - len(more.lstrip("0123456789")))
 
     def find(self, term: Term, whole: bool, only_new: bool) -> Iterator[Place]:
+        yield from self._as_written(term, whole, only_new)
+        if view := self._unescaped:
+            meant = term._replace(text=each.text) if (each := unescaped(term.text)) else term
+            for last, start, end in self._as_read._as_written(meant, whole, only_new=False):
+                yield (
+                    self.start + view.source(last),
+                    self.start + view.source(start),
+                    self.start + view.source(end),
+                )
+
+    @functools.cached_property
+    def _as_read(self) -> "Haystack":
+        assert self._unescaped
+        return Haystack(self._unescaped.text, self._ordinary, self._effort)
+
+    def _as_written(self, term: Term, whole: bool, only_new: bool) -> Iterator[Place]:
         shown, text = plain(term.text).text.strip(), self._plain.text
         stem = letters(shown).text
         words = _WORD.findall(shown)

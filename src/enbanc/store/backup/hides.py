@@ -7,6 +7,7 @@ from enbanc.store.backup.reading import Reading
 from enbanc.store.database import Database, Reader, Row
 from enbanc.store.layout import Layout
 from enbanc.store.tables.accounts import Accounts
+from enbanc.store.tables.families import is_origin
 from enbanc.store.tables.scopes import choices_in, is_matter
 
 
@@ -28,13 +29,18 @@ async def mask_everybody(restored: Database) -> list[str]:
 
 
 async def by_choices(restored: Reader, later: Reader, tables: Layout) -> set[str]:
-    """A matter that has no draft in the backup is gone, with its Hides. Its label can be used again."""
+    """A matter that has no draft in the backup is gone, with its Hides. Its label can be used again.
+
+    So is a family, whose Hides may have bound its kin if she has any continuation.
+    """
     ours, theirs = [await _all(each, tables, "scopes", "scope", "choices") for each in (restored, later)]
     kept, readable = ({row[:2] for row in rows} for rows in (ours, theirs))
+    continuing = {user for user, scope in readable if is_origin(scope)}
     return {
         user
         for user, scope, choices in theirs - ours
-        if (is_matter(scope) or (user, scope) in kept) and any(x.hidden_at for x in choices_in(choices, 1))
+        if (is_matter(scope) or (user, scope) in kept or user in continuing)
+        and any(x.hidden_at for x in choices_in(choices, 1))
     } | {user for user, _ in await _all(later, tables, "session_scopes", "scope") - readable}
 
 

@@ -8,15 +8,25 @@ from collections.abc import Iterable
 
 from enbanc.domain.session import Session
 from enbanc.store.database import Batch, Database, Statement, same
+from enbanc.store.migrations.inventory import REFERENCE
 from enbanc.store.tables.scopes import digest
 
 _ORIGIN = "origin-"
-_KIN = f"""FROM {{batch}} CROSS JOIN session_scopes AS w CROSS JOIN session_scopes AS k
-           LEFT JOIN scopes AS s ON {same("s.user_id", "$1")} AND {same("s.scope", "k.scope")}
-           WHERE {same("w.user_id", "$1")} AND {same("w.scope", "batch.id")}
-           AND {same("k.session_id", "w.session_id")} AND substr(k.scope, 1, 1) <> '\t'"""
-_REVISION = "coalesce(s.revision, k.revision)"
-"""A family whose row is lost is still found, so that reading it shows the damage."""
+_MEMBERS = f"""SELECT w.session_id AS id FROM {{batch}} CROSS JOIN session_scopes AS w
+               WHERE {same("w.user_id", "$1")} AND {same("w.scope", "batch.id")}
+               UNION SELECT i.id FROM {{batch}} CROSS JOIN inventory AS i
+               WHERE {same("i.kind || ''", "'refers to ' || batch.id")} AND {same("i.user_id", "$1")}"""
+_THEIRS = f"""SELECT w.scope, w.revision FROM members CROSS JOIN session_scopes AS w
+              WHERE {same("w.session_id", "members.id")}
+              UNION SELECT i.name, 0 FROM members CROSS JOIN inventory AS i
+              WHERE {same("i.id", "members.id")} AND {REFERENCE}"""
+_KIN = f"""WITH members AS ({_MEMBERS})
+           SELECT theirs.scope, coalesce(max(s.revision), max(i.number), max(theirs.revision)) AS revision
+           FROM ({_THEIRS}) AS theirs
+           LEFT JOIN scopes AS s ON {same("s.user_id", "$1")} AND {same("s.scope", "theirs.scope")}
+           LEFT JOIN inventory AS i ON {same("i.id", "$1 || ' ' || theirs.scope")} AND i.kind = 'scopes'
+           WHERE substr(theirs.scope, 1, 1) <> '\t' GROUP BY theirs.scope"""
+"""Each step also asks the inventory, so that no lost row hides a family. Reading that shows any damage."""
 
 
 def family_of(session: str) -> str:
@@ -35,7 +45,7 @@ def is_origin(scope: str) -> bool:
 
 async def kin_of(database: Database, user: str, origins: Iterable[str]) -> dict[str, int]:
     """The revision of each family that has a choice and one of these origins."""
-    sql = f"SELECT k.scope, max({_REVISION}) {_KIN} AND {_REVISION} > 0 GROUP BY k.scope ORDER BY k.scope"
+    sql = f"SELECT scope, revision FROM ({_KIN}) AS kin WHERE revision > 0 ORDER BY scope"
     batch = _ids(origins)
     rows = await database.read(sql, user, batch=batch) if batch.rows else ()
     return {row[0]: row[1] for row in rows}
@@ -43,7 +53,7 @@ async def kin_of(database: Database, user: str, origins: Iterable[str]) -> dict[
 
 def no_later_choice(user: str, origins: Iterable[str], revision: int) -> Statement:
     """A guard for a write that was drawn up from kin of at most that revision."""
-    sql = f"SELECT 1 WHERE NOT EXISTS (SELECT 1 {_KIN} AND {_REVISION} > $2)"
+    sql = f"SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM ({_KIN}) AS kin WHERE revision > $2)"
     return Statement(sql, (user, revision), _ids(origins), guard=True)
 
 

@@ -8,13 +8,14 @@ import { split } from "./prompt.js";
 const PATIENCE_MS = 5000;
 const MOST_NAMED = 8;
 const FORMS = { next: "Next clause for this contract", edit: "Edit and continue", revise: "Revise this clause" };
+const QUESTION = "Delete this draft and its prompt? You cannot undo this, but the operator's backups may still hold them.";
 const CONTRACT = "Its copy of the contract goes too, with any change that you made for it. Earlier drafts do not have those changes.";
 
 const quoted = (words) => `“${words}”`;
 
 export async function deletionQuestion(api, session) {
   const losses = [await endingHides(api, session), unsent(session), split(session).precedent && CONTRACT];
-  return ["Delete this draft and its prompt for good?", ...losses].filter(Boolean).join("\n\n");
+  return [QUESTION, ...losses].filter(Boolean).join("\n\n");
 }
 
 /** `hides` are those that the form's approvals saved. There is no question if none would end. */

@@ -185,7 +185,7 @@ export class Draft {
     const body = { ...inherited(session), ...text, parent, mask: masking ? true : undefined };
     const [signal, read] = [this.#signal, this.#read];
     try {
-      if (!session.matter) body.mask_like = id; // Nothing else links it to what she hid in this one's continuations.
+      body.mask_like = id; // Nothing else links it to what she hid in this one's continuations.
       // Its parent may not share this one's releases. With no `seen`, they take back no Hide.
       if (masking && !session.matter) body.mask = masking.terms;
       // The Hide that withdrew it may be another line's or matter's, which does not bind a sibling.
