@@ -6,6 +6,10 @@
 
 **Cause,** from reading. The rule takes any open session without commits for a store that cannot write.
 
-**Open:** no fix has been tried. The runbook now names this cause.
+**Fix.** The rule is silent while every open session is still unread, which the new gauge `sessions_unread` counts, and the firms are reading.
 
-**Test.** `test_a_lone_contract_that_is_being_read_pages_nobody` is expected to fail.
+**Test.** "a lone contract that is being read" in `deploy/prometheus/alerts.test.yml`. It replaces a test that was expected to fail, and adds a reading that stops and a draft that stands beside the contract.
+
+**Cost.** If the store fails during such a reading, this alert waits for the reading's end or for another session. WritesFailing does not.
+
+**Not chosen.** Silence during any reading would hide a broken store beside a long contract.

@@ -556,3 +556,4 @@ The README's known issues say which are still open.
 - [WRONG-67: with no coordinator, the status called running gateways gone](bug-wrong-67-no-coordinator.md)
 - [WRONG-68: a user with many queued sessions was told too short a wait](bug-wrong-68-short-wait.md)
 - [STOP-77: a store node whose certificate had expired never ended](bug-stop-77-expired-node-lingers.md)
+- [OTHER-48: the status called a full disk slow](bug-other-48-full-disk-called-slow.md)

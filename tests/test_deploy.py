@@ -1,6 +1,5 @@
 """The example alerts and settings in deploy/ agree with the product."""
 
-import json
 import re
 import shutil
 import subprocess
@@ -30,24 +29,3 @@ def test_the_example_settings_load() -> None:
     nodes = ",".join(load(StoreConfig, folder / "store.toml").nodes)
     assert nodes in load(CoordinatorConfig, folder / "coordinator.toml").store
     assert nodes in load(GatewayConfig, folder / "gateway.toml").store
-
-
-@pytest.mark.skipif(shutil.which("promtool") is None, reason="promtool is not on PATH")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-45: it is taken for a broken store")
-def test_a_lone_contract_that_is_being_read_pages_nobody(tmp_path: Path) -> None:
-    series = {
-        'enbanc_sessions{coordinator="east"}': "1x30",
-        "enbanc_sessions_paused": "0x30",
-        'enbanc_firm_silent{firm="firm-00"}': "0x30",
-        "enbanc_engine_committed_total": "500x30",
-        'enbanc_server_read_total{firm="firm-00", server="0"}': "0+5000x30",
-    }
-    case = {
-        "interval": "10s",
-        "input_series": [{"series": name, "values": values} for name, values in series.items()],
-        "alert_rule_test": [{"eval_time": "150s", "alertname": "NothingCommitted"}],
-    }
-    rules, file = str(ROOT / "deploy/prometheus/alerts.yml"), tmp_path / "reading.yml"
-    file.write_text(json.dumps({"rule_files": [rules], "evaluation_interval": "10s", "tests": [case]}))
-    done = subprocess.run(["promtool", "test", "rules", file], capture_output=True, text=True, check=False)
-    assert done.returncode == 0, done.stdout + done.stderr

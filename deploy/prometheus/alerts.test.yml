@@ -47,10 +47,24 @@ tests:
         eval_time: 10m
         exp_samples: [{value: 2}]
 
+  - name: a lone contract that is being read pages nobody, unless the reading stops or a draft stands beside it
+    interval: 10s
+    input_series:
+      - {series: 'enbanc_sessions{coordinator="east"}', values: 1x89 2x30}
+      - {series: enbanc_sessions_unread, values: 1x120}
+      - {series: enbanc_engine_committed_total, values: 500x120}
+      - {series: 'enbanc_server_read_total{firm="firm-00", server="0"}', values: 0+5000x29 150000x29 150000+5000x60}
+    promql_expr_test:
+      - {expr: count(ALERTS), eval_time: 150s}
+      - {expr: &paged 'count(ALERTS{alertname="NothingCommitted", alertstate="firing"})', eval_time: 9m, exp_samples: [{value: 1}]}
+      - {expr: count(ALERTS), eval_time: 14m}
+      - {expr: *paged, eval_time: 18m, exp_samples: [{value: 1}]}
+
   - name: a full store with no open session is one alert, from its first failed request
     interval: 10s
     input_series:
       - {series: 'up{job="enbanc", instance="a"}', values: 1x180}
+      - {series: 'enbanc_coordinators{job="enbanc", instance="a"}', values: 1x180}
       - {series: 'enbanc_http_requests_total{job="enbanc", instance="a", status="504"}', values: _x60 1x59 2x60}
       - {series: enbanc_sessions, values: 0x180}
       - {series: enbanc_engine_committed_total, values: 500x180}
@@ -60,10 +74,20 @@ tests:
       - {expr: count(ALERTS), eval_time: 18m}
       - {expr: count(ALERTS), eval_time: 21m, exp_samples: [{value: 1}]}
 
+  - name: an old failed write is no alert when full scrapes resume
+    interval: 10s
+    input_series:
+      - {series: 'up{job="enbanc", instance="a"}', values: 1x120}
+      - {series: 'enbanc_coordinators{job="enbanc", instance="a"}', values: _x60 1x60}
+      - {series: 'enbanc_http_requests_total{job="enbanc", instance="a", status="504"}', values: _x60 3x60}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: WritesFailing}
+
   - name: a failed write is no alert if it is old, or tokens have followed it, or another alert covers it
     interval: 10s
     input_series:
       - {series: 'up{job="enbanc", instance="a"}', values: 1x180}
+      - {series: 'enbanc_coordinators{job="enbanc", instance="a"}', values: 1x180}
       - {series: 'enbanc_http_requests_total{job="enbanc", instance="a", status="504"}', values: 7x59 8x59 9x60}
       - {series: enbanc_sessions, values: 0x110 3x69}
       - {series: enbanc_engine_committed_total, values: 500x62 600x117}

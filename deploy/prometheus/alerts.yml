@@ -26,6 +26,8 @@ groups:
           max(enbanc_sessions) > 0 and sum(rate(enbanc_engine_committed_total[1m])) == 0
           unless (max(enbanc_firm_silent) == 1
           and max(enbanc_sessions_paused) >= sum(max by (coordinator) (enbanc_sessions)))
+          unless (sum(rate(enbanc_server_read_total[1m])) > 0
+          and max(enbanc_sessions_unread) >= sum(max by (coordinator) (enbanc_sessions)))
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Sessions that wait for no silent firm are open, but no token is committed."}
@@ -35,7 +37,7 @@ groups:
         expr: >-
           count(increase(enbanc_http_requests_total{status="504"}[5m]) > 0
           or (enbanc_http_requests_total{status="504"} unless enbanc_http_requests_total offset 5m)
-          and on (job, instance) up offset 5m == 1)
+          and on (job, instance) enbanc_coordinators offset 5m)
           unless sum(increase(enbanc_engine_committed_total[5m])) > 0
           unless count(ALERTS{alertname="NothingCommitted"})
         labels: {severity: page}

@@ -235,9 +235,13 @@ async def test_a_store_with_no_users_tells_nobody_that_her_key_is_revoked(rig: R
     assert (await rig.user.get("/v1/me", 503))["error"]["code"] == "store_empty"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-46: the scrape fails before it can tell")
 async def test_a_scrape_whose_own_key_is_lost_still_tells_of_damage(rig: Rig) -> None:
     prometheus = await rig.client("prometheus", admin=True)
     await rig.store.database.write("DELETE FROM keys")
     async with prometheus.request("GET", "/metrics") as response:
-        assert 'enbanc_problem{kind="damage",name=""} 1' in await response.text()
+        series = [line for line in (await response.text()).splitlines() if not line.startswith("#")]
+    assert response.status == 200
+    assert [each for each in series if not each.endswith(" 0.0")] == [
+        'enbanc_problem{kind="damage",name=""} 1.0'
+    ]
+    assert all(each.startswith("enbanc_problem{") for each in series)

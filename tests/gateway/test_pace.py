@@ -167,3 +167,8 @@ def test_a_link_between_twins_is_blamed_only_if_both_are_well(fault: LinkFault, 
         return found
 
     assert [each.detail.partition(".")[0] for each in judged(at)[1]] == [said] * bool(said)
+
+
+def test_a_store_that_saves_nothing_is_not_just_called_slow() -> None:
+    _, [found] = judged(lambda n: moment(n, [server(firm, delays=worked(n)) for firm in "ab"], {}, store=1))
+    assert found.detail == "The store is slow or cannot write: text waited to be saved 100% of the time."

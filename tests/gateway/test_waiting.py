@@ -179,6 +179,7 @@ async def test_the_queue_is_one_line_to_its_waiters_and_to_the_operator(rig: Rig
     recent = (await rig.admin.get("/v1/admin/status"))["recent"]
     assert (recent["queued"], recent["held_back"], recent["wait_s"] > 0) == (3, 1, True)
     assert [await rig.admin.metric(name) for name in ("enbanc_queued", "enbanc_queued_bulk")] == [3, 1]
+    assert await rig.admin.metric("enbanc_sessions_unread") == 1
     async with rig.user.stream(job, "?queued=1") as stream:
         assert (await stream.next()).data["place"] == 3
         await rig.store.sessions.cancel(draft)  # as another gateway would

@@ -108,6 +108,8 @@ def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
     for status in statuses:
         sessions.add_metric([status.coordinator], status.sessions)
     yield sessions
+    unread = sum(len(status.reading) + len(status.queue) for status in statuses)
+    yield GaugeMetricFamily("enbanc_sessions_unread", "Those whose texts the firms have yet to read.", unread)
     lag = GaugeMetricFamily("enbanc_lag_seconds", "How long work waits for the loop.", labels=["coordinator"])
     moved = CounterMetricFamily(
         "enbanc_sessions_moved",

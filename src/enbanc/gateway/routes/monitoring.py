@@ -1,5 +1,7 @@
 """The routes that monitors ask."""
 
+from collections.abc import Collection
+
 import msgspec
 from aiohttp import web
 from prometheus_client import Metric, generate_latest
@@ -22,14 +24,17 @@ _FOR_ANY_KEY = (
     "enbanc_certificate_expiry_seconds",
 )
 """What no request moves. On a quiet cluster, any count of work, bytes or time measures one lawyer's draft."""
+_FOR_A_LOST_KEY = ("enbanc_problem",)
+"""It then names only the damage, which any other route would tell that caller too."""
 
 
-class _ForAnyKey(Collector):
-    def __init__(self, whole: Collector) -> None:
+class _Only(Collector):
+    def __init__(self, names: Collection[str], whole: Collector) -> None:
+        self._names = names
         self._whole = whole
 
     def collect(self) -> list[Metric]:
-        return [metric for metric in self._whole.collect() if metric.name in _FOR_ANY_KEY]
+        return [metric for metric in self._whole.collect() if metric.name in self._names]
 
 
 class Health(msgspec.Struct):
@@ -68,13 +73,17 @@ async def ready(request: web.Request) -> web.Response:
 
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
-    user, gateway = await caller(request), request.app[GATEWAY]
+    gateway, user = request.app[GATEWAY], None
     try:
+        user = await caller(request)
         gateway.metrics.concerns = (await assess(gateway)).concerns
     except Damaged as error:
         gateway.damage.note(error)
         gateway.metrics.concerns = [Concern("damage", "", str(error))]
-    registry = gateway.metrics.registry
-    trusted = user.admin or user.firm == _OPERATOR
-    text = generate_latest(registry if trusted else _ForAnyKey(registry))
-    return web.Response(body=text, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
+    shown: Collector = gateway.metrics.registry
+    if user is None:
+        shown = _Only(_FOR_A_LOST_KEY, shown)
+    elif not (user.admin or user.firm == _OPERATOR):
+        shown = _Only(_FOR_ANY_KEY, shown)
+    headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
+    return web.Response(body=generate_latest(shown), headers=headers)

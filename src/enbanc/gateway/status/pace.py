@@ -115,7 +115,8 @@ def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
     for each in awaited[1:]:
         yield Slow("firm", each.firm, f"{each.firm} is slow too, limited by {each.limit}. {each.detail}")
     if (share := recent.share(sum(causes["store"] for causes in recent.causes.values()))) >= _SHARE:
-        yield Slow("store", "store", f"The store is slow: text waited to be saved {share:.0%} of the time.")
+        detail = f"The store is slow or cannot write: text waited to be saved {share:.0%} of the time."
+        yield Slow("store", "store", detail)
     for name, causes in sorted(recent.causes.items()):
         if (share := _share(causes["coordinator"], _all_s(causes, recent.writing_s[name]))) >= _SHARE:
             detail = f"{name} lacks processor time: its sessions waited for it {share:.0%} of the time."
