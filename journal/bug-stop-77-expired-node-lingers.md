@@ -14,3 +14,5 @@ The bound of 45 s applied only to a stop by signal.
 **Cost.** None.
 
 **Tried and failed,** to reproduce it: killing the other nodes first, and freezing the whole node across the expiry. A node that hears no other as it stops does not ask.
+
+**Attacked** by another model, on real nodes under a writer: stops by four signals, expiry, revocation and a killed tether, some with PostgreSQL frozen. Every node ended, and nothing was lost.

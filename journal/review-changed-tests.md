@@ -120,3 +120,27 @@ The limits on single steps remain, such as the gateway's 10 s for a provider, an
 
 Models that had not written the changes checked each changed test, mostly by reading. Two had become weaker. The test of abandoned connections no longer swept at every dial, which is restored.
 The test of Firefox's reload, now an expected failure, lost its case with no connection. `test_two_nodes_that_lack_a_commit_wait_for_the_third` now waits for all three nodes to answer, and demands the same roles.
+
+## From `988ffa1c` to `9aa7feb4`
+
+A model that wrote none of them read each change. A verdict rests on reading unless it says "run". Broken builds were scratch copies.
+Nothing under `chaos/` or `independent/` changed.
+
+| Tests | Verdict |
+| --- | --- |
+| `test_a_former_primary_confirms_nothing_until_it_is_rewound`, `test_one_of_only_two_copies_is_not_rewound` (46eca670) | **Weaker.** A standby's receiver gets SIGTERM, where it got SIGKILL. With SIGKILL both pass at 988ffa1c, and both now wait in vain for a primary (run, once each). That is STOP-68, the cost of [LOSS-25's fix](bug-loss-25-own-recovery.md). Their assertions are the same, but STOP-68's expected failure tests only the rule. Keep the SIGKILL form on real nodes, as a strict expected failure |
+| `by_hand.py`; replicated cases of `test_repair.py`, `test_lost_rows.py` | Stricter than 988ffa1c, which had none, and with the assertions that they had before ce16b73f. All 15 pass, and a repair that waits 10 s and ignores its copy fails the one tried (run). The primary's own repair is held off, so none races a repair by hand. The added rows would hide a lost row of `migrations`, which no case removes |
+| `test_repair.py`, a blank page of `live` | As strict. Three pages are blanked, where one was. With one, a session of hers is read without an error, so the old form fails (run). The assertions are the same |
+| `test_last_copies.py` | As strict. The first spoiling stays, and the second only undoes a standby's fresh fetch. A node that ignores a bad block that it has replayed fails it (run). `spoil` also removes the spare log now; mending from that is tested in `…reconnects_copies_no_bad_block` |
+| `test_urgent_reads.py` | As strict: the stand-in gained a field. It fails if the disputes are read like anything else (run) |
+| `test_concerns.py` | As strict. It waits on the renamed document, and counts only series of 1, since absent problems now export 0. It fails if a dead gateway goes unnamed (run) |
+| `simulation/` | Stricter: one more world. With the old and the new `world.py` and `schedules.py`, 40 seeds end with the same counts, clock and random state (run). Old tests keep their 50,000 calm moves; only the new one has 400,000 |
+| `firms/lawyers.py` | Stricter. Broken connections, cut streams and `draining` were accepted at any time, and now only while the operator restarts (run, on the filter alone) |
+| `promises/test_overload.py` | As strict. The queue is filled again before the kills, which only adds load. The check that the overload lasts until the crash is back, and each added session is checked |
+| Three of `promises/test_crashes.py`, `test_real_servers.py` | Stricter: the shipped admission is on. Both files are as they were before 138306f |
+| `replica/test_recovery.py` | As strict: the stand-in ends the loop another way. It fails if a slow database is stopped while a node is away (run) |
+| `replica/test_membership.py` | As strict. It asks the node's real gate, and passes with the old line too (run) |
+| `replica/test_lost_pages.py` | As strict. The stand-in reports as a coordinator does; no assertion or limit changed |
+| `replica/test_offsite.py` | Rightly different: a restore into a store with the old `offsite` is [now refused](../docs/archive.md), which it checks. The 10 s stand. The test of old disks is stricter |
+| `replica/test_archive.py` | Rightly different, and no fault test. One case keeps three backups for two, since a backup now goes only once its successor is old. A new case pins that. The cases of size are the same |
+| `replica/test_upgrade.py`, `trio.py`, `firms/installation.py`, `store/harm.py`, `conftest.py` | As strict: more cases, a moved helper, and a wait for an idle machine before a heavy test starts |
