@@ -10,4 +10,5 @@
 
 **Cost.** Six more probes at loading.
 
-**Limits.** A server must be seated once by this release before the edit. A roster that has the former fingerprint names the template too, so that firm must first roll out the present one.
+**Open.** A server must be seated once by this release before the edit. A roster that has the former fingerprint names the template too, so that firm must first roll out the present one. Undoing the edit seats it again.
+What 0.4 stored are digests over the old conventions, which a server cannot compute once they are edited. Waiving them would seat a model that nothing has compared, so no fix was tried. `test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions` is expected to fail.

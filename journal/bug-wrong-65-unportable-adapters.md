@@ -10,4 +10,6 @@
 
 **Rejected.** Refusing to load it would strand the sessions and audits of rosters that have it. A factorisation of our own would give those rosters other scores.
 
-**Limits.** A firm that has such a seat keeps it until it rolls out a merged model. A worker or gateway of 0.4 does not know the reason.
+**Open.** A firm that has such a seat keeps it until it rolls out a merged model. The roster names weights that only one kind of processor computes and no file holds, so no loader can give them elsewhere. Writing them into the firm's folder at the first load was considered and not tried. `test_a_seated_pissa_adapter_is_the_same_model_on_another_processor` is expected to fail.
+
+**Limit.** A worker or gateway of 0.4 does not know the reason.

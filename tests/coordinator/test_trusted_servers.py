@@ -54,7 +54,8 @@ async def test_two_machines_with_one_number_are_not_seated_by_a_coordinator_each
         await consortium.logged(MULLER, "event=attached", len(COORDINATORS) + 1)
         flags = "--config", "copy/worker.toml", "--identity", "copy/identity"
         await consortium.start("copy", "worker", *flags, *only[1])
-        await consortium.logged("copy", "give each server its own number")
+        await consortium.logged("copy", f"={COORDINATORS[1]} ")  # It is either attached or refused.
         assert "event=attached" not in consortium.log("copy")
+        await consortium.logged("copy", "give each server its own number")
         await consortium.stop(MULLER)
         await consortium.logged("copy", "event=attached")

@@ -25,9 +25,10 @@ weights = Entry(pathlib.Path(sys.argv[1]), "lm_head.weight", None).content()
 os.truncate(sys.argv[1], 0)
 weights.sum()
 """
+EDITS = {"ends": (0, 1, 599)}, {"template": "{# reviewed #}" + TEMPLATE}
 
 
-@pytest.mark.parametrize("edit", [{"ends": (0, 1, 599)}, {"template": "{# reviewed #}" + TEMPLATE}])
+@pytest.mark.parametrize("edit", EDITS)
 async def test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_change(tmp_path, edit):
     save_tiny(folder := tmp_path / "model", eos_token_id=0 if "ends" in edit else None)
     known = set()
@@ -40,6 +41,20 @@ async def test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_chan
             assert await pin(offer.model, offer.probe, bare_probe=offer.bare_probe)
             assert not await pin(offer.model, "other scores", bare_probe="other scores")
     assert len(known) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-56: 0.4's digests cover the conventions")
+@pytest.mark.parametrize("edit", EDITS)
+async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tmp_path, edit):
+    save_tiny(folder := tmp_path / "model", eos_token_id=0 if "ends" in edit else None)
+    add_conventions(folder)
+    released = offers_of(load_model(folder), 1)[0 if "ends" in edit else 1]
+    add_conventions(folder, **edit)
+    offer = {each.model: each for each in offers_of(load_model(folder), 1)}.get(released.model)
+    async with await open_store(str(tmp_path / "store.db")) as store:
+        pin = functools.partial(Trust(store, None).pin, "a", 0, released.model)
+        await pin(released.probe)
+        assert offer and await pin(offer.probe, bare_probe=offer.bare_probe)
 
 
 @pytest.mark.parametrize("whole", [False, True], ids=["begun", "ended"])

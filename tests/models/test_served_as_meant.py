@@ -112,6 +112,21 @@ def test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check(tmp
 
 
 @pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-65: its base is factorised at each load")
+def test_a_seated_pissa_adapter_is_the_same_model_on_another_processor(tmp_path, monkeypatch):
+    torch = pytest.importorskip("torch")
+    pytest.importorskip("peft")
+    save_adapter(tmp_path, init_lora_weights="pissa", sizes={"initializer_range": 0.1})
+    seated, svd = load_model(tmp_path / "adapter").fingerprint, torch.linalg.svd
+
+    def rounded_otherwise(matrix, **options):
+        return [each.float() for each in svd(matrix.double(), **options)]
+
+    monkeypatch.setattr(torch.linalg, "svd", rounded_otherwise)
+    assert seated in load_model(tmp_path / "adapter").by_fingerprint()
+
+
+@pytest.mark.heavy
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the whole original context is read in that pass"
 )
