@@ -426,6 +426,10 @@ The README's known issues say which are still open.
 - [WRONG-61: a retrial clears a process that is wrong only in batches](bug-wrong-61-retrials.md)
 - [WRONG-65: adapters whose scores follow the processor were seated](bug-wrong-65-unportable-adapters.md)
 - [WRONG-70: a twin kept the states of a server that failed its probes](bug-wrong-70-states-of-an-unsound-twin.md)
+- [WRONG-73: a twin that was away during a dispute kept the faulty server's states](bug-wrong-73-missed-dispute.md)
+- [WRONG-75: a faulty process loaded a failed model again, and its wrong scores were pinned](bug-wrong-75-reloaded-spare.md)
+- [WRONG-76: twins took a convicted server's states again](bug-wrong-76-states-of-the-accused.md)
+- [WRONG-79: a faulty server could end without telling its twins](bug-wrong-79-silent-exits.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-71: a stopped revision doubled or dropped a sentence that moved within another](bug-wrong-71-moved-within-another.md)
 - [WRONG-74: an item's number disguised a move in a stopped revision](bug-wrong-74-numbered-items.md)
