@@ -53,9 +53,10 @@ class Model:
         length: int = 0,
         tier: Tier = Tier.ORDINARY,
         here: bool = True,
+        firm: str = "",
     ) -> Job:
         number = next(self._numbers)
-        firm = user or f"firm {number % 24}"
+        firm = firm or user or f"firm {number % 24}"
         row = self.gate.classed(
             Open(f"s{number}", "r", user or f"u{number}", firm, tier, 0, prompt, None, number)
         )

@@ -4,7 +4,7 @@ import pytest
 
 from enbanc.gateway.queue.forecast import Reader
 from enbanc.store.tables.queue import Open, Tier
-from tests.gateway.queue.model import Model
+from tests.gateway.queue.model import Job, Model
 
 CLUSTERS = {
     "limited by its models": {},
@@ -84,6 +84,27 @@ def test_a_user_with_many_sessions_is_told_of_those_who_will_pass_her(arrivals_s
     model.run(320, arrivals_s, here=here)
     for job in hers[20], hers[-1]:
         assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
+
+
+@pytest.mark.parametrize("users", [1, 6, 60])
+def test_a_busy_firms_lawyers_are_told_of_the_other_firms_that_will_pass_them(users: int) -> None:
+    model = Model(idle_s=1 / 16, session_s=0, token_s=1e-6, max_sessions=20, speed_floor=0)
+    others: dict[int, Job] = {}
+
+    def run(seconds: int) -> None:
+        """Sixteen lawyers of other firms each draft one clause after another."""
+        for _ in range(4 * seconds):
+            for at in range(min(int(4 * model.now) + 1, 16)):
+                if at not in others or others[at].row.id not in model.open:
+                    others[at] = model.submit(f"other {at}", length=80)
+            model.run(0.25)
+
+    run(40)
+    last = [model.submit(f"u{at % users}", firm="busy", length=80) for at in range(60)][-1]
+    run(6)
+    told_s, asked_at = model.gate.position(last.row.id).wait_s, model.now
+    run(120)
+    assert told_s == pytest.approx(last.began - asked_at, rel=0.35)
 
 
 def test_she_is_promised_no_wait_until_a_queue_has_shown_what_the_others_leave() -> None:

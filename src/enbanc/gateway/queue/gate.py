@@ -328,14 +328,9 @@ class Gate:
     def _note_arrivals(self, now: float, owned: Sequence[Open]) -> None:
         """Those since the last review, at any gateway."""
         known, self._newest = self._newest, max([self.waiters.last, *(x.number for x in owned)])
-        if self._now == -math.inf:
-            return
-        later = Counter[str]()
-        for session in reversed([x for x in owned if x.number > known] + self.waiters.after(known)):
-            if self._band(session) is self._lawyers:
-                later[session.user] += 1
-                if session.is_cold:  # `Line.sessions` expects the warm ones.
-                    self._overtaking.note(self._lawyers.line.next_turn(session, -later[session.user]), now)
+        new = [x for x in owned if x.number > known] + self.waiters.after(known)
+        cold = (x for x in new if self._band(x) is self._lawyers and x.is_cold)  # See `Line.sessions`.
+        self._overtaking.note(cold if self._now > -math.inf else (), self._lawyers.running, now - self._now)
 
     def _learn(
         self,
@@ -487,11 +482,11 @@ class Gate:
 
     def _overtaken(self, position: Position, turn: Turn) -> Position:
         """If others go on coming as they have. She gets what they leave, and at least her share."""
-        if position.bulk or not (rate := self._overtaking.rate(turn, self._now)):
+        if position.bulk:
             return position
-        left = max(1 - rate * position.wait_s / position.place, 1e-9)
-        rounds, forecast = self._lawyers.line.rounds(turn), self._forecast
-        worst_s = position.wait_s + rounds * forecast.length / (forecast.speed or math.inf)
+        line, forecast = self._lawyers.line, self._forecast
+        left = max(1 - self._overtaking.share(line, turn, position.wait_s / position.place), 1e-9)
+        worst_s = max(position.wait_s, line.rounds(turn) * forecast.length / (forecast.speed or math.inf))
         is_guess = left < _LITTLE_TAKEN and self.queue_age_s < _STALL_S
         wait_s = min(position.wait_s / left, worst_s)
         return position._replace(wait_s=wait_s, is_moving=position.is_moving and not is_guess)

@@ -47,12 +47,18 @@ def _turns(groups: I64, running: I64, order: I64) -> I64:
     return own
 
 
+def _counts(wanted: I64, among: I64) -> I64:
+    among = np.sort(among)
+    return np.searchsorted(among, wanted, "right") - np.searchsorted(among, wanted)
+
+
 class Turn(NamedTuple):
     user: int
     firm: int
     """These are hashes."""
     own: int
-    """How many of her sessions run or wait before this one."""
+    in_firm: int
+    """How many of her sessions, and of her firm's, run or wait before this one."""
 
 
 class Line:
@@ -62,6 +68,7 @@ class Line:
         """`table` is in order of arrival."""
         self._users, self._firms = _hashes(x.user for x in running), _hashes(x.firm for x in running)
         self._running = Counter[int](self._users.tolist())
+        self._running_at = Counter[int](self._firms.tolist())
         self._users_of = Counter[int](
             dict(zip(self._users.tolist(), self._firms.tolist(), strict=True)).values()
         )
@@ -78,7 +85,7 @@ class Line:
         self._per_cold = min((len(running) + 1) / (int(running_cold.sum()) + 1), 1 + _WARM_PER_COLD)
         self._by_id = np.argsort(self._columns[_ID])
         self._ids = self._columns[_ID, self._by_id]
-        self._lookups: dict[tuple[int, int, bool], tuple[int, int]] = {}
+        self._lookups: dict[tuple[int, int, bool], tuple[int, int, int]] = {}
 
     def __len__(self) -> int:
         return len(self._ids)
@@ -102,33 +109,44 @@ class Line:
 
     def turn_at(self, ahead: int) -> Turn:
         """Of the one behind so many."""
-        return Turn(
-            int(self._columns[_USER, ahead]), int(self._columns[_FIRM, ahead]), int(self._user_turns[ahead])
-        )
+        columns = self._columns[_USER], self._columns[_FIRM], self._user_turns, self._firm_turns
+        return Turn(*(int(column[ahead]) for column in columns))
 
     def next_turn(self, session: Open, newcomers: int) -> Turn:
         """Of a new session, whose user has so many others that are not in the line yet."""
-        user = hash(session.user)
-        return Turn(user, hash(session.firm), self._running[user] + self.ahead_of_new(session)[1] + newcomers)
+        user, firm, (_, own, in_firm) = hash(session.user), hash(session.firm), self._look_up(session)
+        own += self._running[user]
+        return Turn(user, firm, own + newcomers, self._running_at[firm] + in_firm + newcomers)
 
     def rounds(self, turn: Turn) -> float:
-        """How many sessions' lengths it waits, if its user has only her share of the places."""
+        """How many sessions' lengths it waits, if its firm and its user have only their shares of the places."""
         users = self._users_of[turn.firm] + (turn.user not in self._running)
-        places = len(self._users) / max(len(self._users_of) * users, 1)
-        return (turn.own - self._running[turn.user] + 1) / max(places, 1)
+        places = len(self._users) / (len(self._users_of) + (turn.firm not in self._users_of))
+        return max(
+            (turn.in_firm - self._running_at[turn.firm] + 1) / max(places, 1),
+            (turn.own - self._running[turn.user] + 1) / max(places / users, 1),
+        )
+
+    def open_counts(self, users: I64, firms: I64) -> tuple[I64, I64]:
+        """How many sessions of each of these run or wait."""
+        own = _counts(users, np.concatenate((self._users, self._columns[_USER])))
+        return own, _counts(firms, np.concatenate((self._firms, self._columns[_FIRM])))
 
     def ahead_of_new(self, session: Open) -> tuple[int, int]:
         """How many a new session would wait behind, and how many of all are its user's."""
+        return self._look_up(session)[:2]
+
+    def _look_up(self, session: Open) -> tuple[int, int, int]:
+        """Those, and how many of its firm's it would wait behind."""
         if not len(self):
-            return 0, 0
+            return 0, 0, 0
         user, firm, cold = key = hash(session.user), hash(session.firm), session.is_cold
         if key not in self._lookups:
             own = int(np.count_nonzero(self._columns[_USER] == user))
             before = self._user_turns < own + self._running[user] + (self._columns[_COLD] <= cold)
-            turn = np.count_nonzero(before & (self._columns[_FIRM] == firm)) + np.count_nonzero(
-                self._firms == firm
-            )
-            self._lookups[key] = int(np.searchsorted(self._firm_turns, turn, "right")), own
+            in_firm = int(np.count_nonzero(before & (self._columns[_FIRM] == firm)))
+            ahead = np.searchsorted(self._firm_turns, in_firm + self._running_at[firm], "right")
+            self._lookups[key] = int(ahead), own, in_firm
         return self._lookups[key]
 
 
