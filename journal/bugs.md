@@ -551,9 +551,12 @@ The README's known issues say which are still open.
 - [OTHER-44: the status missed one expiring certificate, and warned of a renewed one](bug-other-44-certificates.md)
 - [LOSS-58: a flipped bit in one node's history of timelines ends every archive](bug-loss-58-rotten-history.md)
 - [STOP-75: a flipped bit in one node's mark of a timeline stops the store](bug-stop-75-rotten-mark.md)
-- [STOP-73: a lawyer's second contract gets no turn while her first writes](bug-stop-73-second-contract.md)
-- [STOP-74: bulk work that awaits room holds all of bulk work's places](bug-stop-74-bulk-places.md)
-- [STOP-76: a bulk contract starves behind later, shorter bulk work](bug-stop-76-bulk-contract.md)
+- [STOP-73: a lawyer's second contract got no turn while her first wrote](bug-stop-73-second-contract.md)
+- [STOP-74: bulk work that awaited room held all of bulk work's places](bug-stop-74-bulk-places.md)
+- [STOP-76: a bulk contract starved behind later, shorter bulk work](bug-stop-76-bulk-contract.md)
+- [STOP-79: a failover of the store queued sessions on a cluster that had room](bug-stop-79-failover-queues.md)
+- [STOP-80: a firm's outage during a reading lengthened that contract's turn](bug-stop-80-outage-lengthens-a-turn.md)
+- [WRONG-78: a busy firm's lawyers were told a third of their wait](bug-wrong-78-busy-firm.md)
 - [OTHER-45: reading a lone contract raises NothingCommitted](bug-other-45-reading-pages.md)
 - [OTHER-46: damage that takes Prometheus's key clears StoreDamaged](bug-other-46-lost-scrape-key.md)
 - [LOSS-59: a node keeps a rival timeline's log in its archive](bug-loss-59-rival-log.md)
