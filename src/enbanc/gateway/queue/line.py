@@ -119,7 +119,7 @@ class Line:
         return Turn(user, firm, own + newcomers, self._running_at[firm] + in_firm + newcomers)
 
     def rounds(self, turn: Turn) -> float:
-        """How many sessions' lengths it waits, if its firm and its user have only their shares of the places."""
+        """How many sessions' lengths it waits, if its firm and its user have only their shares."""
         users = self._users_of[turn.firm] + (turn.user not in self._running)
         places = len(self._users) / (len(self._users_of) + (turn.firm not in self._users_of))
         return max(
