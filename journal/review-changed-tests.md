@@ -144,3 +144,6 @@ Nothing under `chaos/` or `independent/` changed.
 | `replica/test_offsite.py` | Rightly different: a restore into a store with the old `offsite` is [now refused](../docs/archive.md), which it checks. The 10 s stand. The test of old disks is stricter |
 | `replica/test_archive.py` | Rightly different, and no fault test. One case keeps three backups for two, since a backup now goes only once its successor is old. A new case pins that. The cases of size are the same |
 | `replica/test_upgrade.py`, `trio.py`, `firms/installation.py`, `store/harm.py`, `conftest.py` | As strict: more cases, a moved helper, and a wait for an idle machine before a heavy test starts |
+
+Later, `test_a_bad_page_of_a_template_is_not_passed_on_and_is_healed` timed out once on a busy machine. Its logs show that the new store's first backup met the page before the copy did, and that the store healed.
+It and `test_bad_pages_that_hold_no_data…` now spoil the page after that backup, so that only the copy can find it.

@@ -37,6 +37,7 @@ async def disks(trio: Trio, damaged: set[int]) -> None:
 
 
 async def test_a_bad_page_of_a_template_is_not_passed_on_and_is_healed(trio: Trio) -> None:
+    await trio.archived()  # or the first backup may find the page before the copy does
     primary, standby, _ = await trio.healthy()
     sound = (trio.folder(primary) / TEMPLATE).read_bytes()
     spoil(1, trio.folder(primary) / TEMPLATE)
@@ -71,6 +72,7 @@ async def test_a_bad_page_of_rows_that_the_primary_has_cached_stops_no_copy(trio
 
 async def test_bad_pages_that_hold_no_data_stop_no_copy_though_both_sources_have_them(tmp_path: Path) -> None:
     with Trio(tmp_path) as trio:
+        await trio.archived()
         primary, standby, third = await trio.healthy()
         spoil(20, trio.folder(primary) / TEMPLATE, trio.folder(third) / TEMPLATE)
         await replace_disk(trio, standby)
