@@ -1,16 +1,36 @@
-"""A disk returns from a timeline that the store has begun anew, and brings its archive."""
+"""A node's archive and its database are on different timelines."""
 
+import shutil
+import signal
 from pathlib import Path
 
 import pytest
 
+from enbanc.replica.archive.rivals import is_rival
+from enbanc.replica.election.timelines import History
 from enbanc.store import open_store
 from tests.replica.test_archive import command
 from tests.replica.test_rejoining import superuser
 from tests.replica.test_restorable import noted
 from tests.replica.trio import Trio, until
 
-pytestmark = pytest.mark.heavy
+
+@pytest.mark.parametrize(
+    ("archived", "rival"),
+    [
+        (History(2, {1: 10}), False),
+        (History(3, {1: 10, 2: 30}), False),
+        (History(4, {1: 10, 2: 20}, {2: "a"}), False),
+        (History(5, {1: 10, 2: 20, 4: 40}, {2: "a"}), False),
+        (History(2, {1: 11}), True),
+        (History(4, {1: 10, 2: 20}), True),
+        (History(4, {1: 10, 2: 21}, {2: "a"}), True),
+        (History(5, {1: 10, 2: 20}), True),
+        (History(5, {1: 10, 2: 20, 4: 40}, {2: "b"}), True),
+    ],
+)
+def test_an_archive_is_a_rival_if_a_restore_could_take_it_for_ours(archived: History, rival: bool) -> None:
+    assert is_rival(archived, History(4, {1: 10, 2: 20}, {2: "a"})) == rival
 
 
 async def archive_note(trio: Trio, node: int, words: str) -> None:
@@ -22,7 +42,7 @@ async def archive_note(trio: Trio, node: int, words: str) -> None:
     await until(lambda: any((trio.folder(node) / "archive").rglob(f"{name}-*")), 0.2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-59: both logs have the same names")
+@pytest.mark.heavy
 async def test_the_archive_of_a_disk_from_a_twin_timeline_restores_the_store(tmp_path: Path) -> None:
     with Trio(tmp_path) as trio:
         survivor, returning, lost = await trio.healthy()
@@ -45,3 +65,29 @@ async def test_the_archive_of_a_disk_from_a_twin_timeline_restores_the_store(tmp
         status, shown = await command("restore", trio.folder(returning), "--store", tmp_path / "new.db")
         assert status == 0, shown
         assert await noted(tmp_path / "new.db") == "confirmed"
+
+        [rival] = trio.folder(returning).glob("postgres.damaged/archive-*")
+        shutil.rmtree(trio.folder(returning) / "archive")
+        rival.rename(trio.folder(returning) / "archive")
+        status, shown = await command("restore", trio.folder(returning), "--store", tmp_path / "rival.db")
+        assert status == 1 and "of another history" in shown
+
+
+@pytest.mark.heavy
+async def test_a_nodes_folder_restores_a_timeline_that_its_archive_had_yet_to_take(tmp_path: Path) -> None:
+    with Trio(tmp_path) as trio:
+        await trio.archived()
+        primary, standby, _ = await trio.healthy()
+        archive = trio.folder(standby) / "archive"
+        trio.kill(primary)
+        trio.signal(standby, signal.SIGSTOP)
+        shutil.copytree(archive, tmp_path / "behind", symlinks=True)
+        trio.signal(standby, signal.SIGCONT)
+        async with await open_store(trio.address, patience_s=120) as store:
+            await store.registry.put("note", b"last")
+        trio.kill()
+        shutil.rmtree(archive)
+        (tmp_path / "behind").rename(archive)
+        status, shown = await command("restore", trio.folder(standby), "--store", tmp_path / "new.db")
+        assert status == 0, shown
+        assert await noted(tmp_path / "new.db") == "last"

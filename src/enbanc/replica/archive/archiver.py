@@ -71,6 +71,8 @@ class Archiver:
         """Whether a backup is being taken or restored."""
         self._first = 0
         """The end of the log when this node last began a backup."""
+        self._matched = "", 0
+        """The edition of the database, and the timeline, with which the archive was last compared."""
 
     @property
     def state(self) -> ArchiveState:
@@ -175,6 +177,9 @@ class Archiver:
         async with self._lock:
             place = self._in_service()
             try:
+                if (database := (self._disk.edition, place.history.timeline)) != self._matched:
+                    await asyncio.to_thread(self.repository.set_aside_if_rival, place.history)
+                    self._matched = database
                 self._held = await self.repository.catalog()
                 if not self._in_use and self._is_outlived():
                     await self._discard_all(self._held)
@@ -187,7 +192,7 @@ class Archiver:
                     await self._push(place, survey=survey)
                 for node in self._sources() if survey else ():
                     async with mirror.source(node, self.repository, self._disk) as other:
-                        if other:
+                        if other and not await other.is_rival(place.history):
                             await self._fetch(other, place)
                 await self._push(place)
                 self._open = True

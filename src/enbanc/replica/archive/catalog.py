@@ -88,6 +88,11 @@ class Catalog(NamedTuple):
     def size(self) -> int:
         return sum(self.sizes.values())
 
+    @property
+    def histories(self) -> list[str]:
+        """The paths of the timelines' histories."""
+        return [path for name, path in self.log.items() if name.endswith(".history")]
+
     def log_from(self, lsn: int) -> dict[str, str]:
         """With the timelines' histories."""
         return {

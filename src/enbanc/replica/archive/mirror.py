@@ -13,6 +13,8 @@ from pathlib import Path
 from enbanc.files import sync_folder
 from enbanc.replica.archive.catalog import BACKUPS, INFO, Backup, Catalog
 from enbanc.replica.archive.repository import FOLDER, Repository
+from enbanc.replica.archive.rivals import has_rival
+from enbanc.replica.election.timelines import History
 from enbanc.replica.postgres.disk import Disk
 from enbanc.store.postgres.servers import LOST, Connection, dial, glance
 
@@ -40,6 +42,11 @@ class Source:
         self._repository = repository
         self._disk = disk
         self._incoming = disk.run / "archive"
+
+    async def is_rival(self, own: History) -> bool:
+        sql = f"SELECT array_agg(pg_read_binary_file({_THEIRS} || path)) FROM unnest($1::text[]) AS path"
+        [contents] = await glance(self._connection, sql, _ANSWER_S, paths := self.catalog.histories)
+        return has_rival(zip(paths, contents or (), strict=True), own)
 
     async def fetch_backup(self, backup: Backup) -> None:
         folder = f"{BACKUPS}/{backup.label}"

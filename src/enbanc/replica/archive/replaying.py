@@ -18,9 +18,10 @@ from enbanc.replica.archive.moments import Commit
 from enbanc.replica.archive.offsite import Offsite
 from enbanc.replica.archive.plan import Plan, parts_in
 from enbanc.replica.archive.repository import FOLDER
+from enbanc.replica.archive.rivals import is_rival
 from enbanc.replica.archive.soundness import last_page
 from enbanc.replica.election.records import torn_to
-from enbanc.replica.election.timelines import SEGMENT, History, format_lsn, parse_name
+from enbanc.replica.election.timelines import SEGMENT, History, Timelines, format_lsn, is_history, parse_name
 from enbanc.replica.postgres.installed import postgres_for
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 from enbanc.store.backup.scratch import draft_folder
@@ -34,10 +35,18 @@ _NOT_REACHED = "recovery ended before configured recovery target was reached"
 
 Target = Commit | float | None
 """The last commit to replay, the moment after which the first is left out, or the end of the log."""
+_Node = Timelines | None
+"""The log of the node whose archive it is."""
 
 
 class Archive:
-    def __init__(self, offsite: Offsite, programs: Programs, data: Path, held: Catalog, history: History):
+    def __init__(
+        self, offsite: Offsite, programs: Programs, data: Path, held: Catalog, archived: History, node: _Node
+    ) -> None:
+        history = _last_history(archived, node) if node else archived
+        self._node = node
+        self._unarchived = node.history_file(history.timeline) if node and history != archived else None
+        """The file of that history, if the node was stopped before it could archive it."""
         self._offsite = offsite
         self._programs = programs
         self._data = data
@@ -48,9 +57,8 @@ class Archive:
         """Of the log after the archive's whole files."""
         self._end: float = 0
         """A replay of all the log must come to this place."""
-        self._own_log: Path | None = None
 
-    async def gather_end(self, node: Path | None) -> None:
+    async def gather_end(self) -> None:
         plan, history = self._plan, self._history
         names = *self._held.log, *(part.file for part in parts_in(self._held))
         damaged = history.timeline > 1 and not history.forks
@@ -62,23 +70,29 @@ class Archive:
             self._last_files[0].write_bytes(tail.ljust(SEGMENT, b"\0"))
         # A whole file may end within a record.
         self._end = plan.whole + len(tail) if tail else plan.whole - SEGMENT + 1
-        if len(tail) < plan.listed or (node and not self._take_own_log(node / "postgres" / "pg_wal")):
+        if len(tail) < plan.listed or (self._node and not self._take_own_log(self._node)):
             self._end = math.inf
 
-    def _take_own_log(self, folder: Path) -> bool:
+    def _take_own_log(self, node: Timelines) -> bool:
         """What the node has yet to archive. False if that does not follow on from its archive."""
-        self._own_log, lsn = folder, self._plan.whole
+        folder, lsn, last = node.history_file(1).parent, self._plan.whole, self._history.timeline
         while (file := folder / self._history.file(lsn)).exists():
             self._last_files.append(file)
             lsn += SEGMENT
         own = [parse_name(each.name) for each in folder.glob("[0-9A-F]" * 24)]
         joined = self._last_files or (folder / self._history.file(lsn - SEGMENT)).exists()
-        return all(on <= self._history.timeline and (joined or number * SEGMENT < lsn) for on, number in own)
+        return all(
+            (joined or number * SEGMENT < lsn)
+            if on <= last
+            else _has_history(node, on)  # It was not entered.
+            for on, number in own
+        )
 
     def _goes_on(self, replayed: int) -> bool:
         """PostgreSQL takes a gap or a bad block for the end. A node's log may end with one torn record."""
-        if replayed < self._end or not (folder := self._own_log):
+        if replayed < self._end or not self._node:
             return replayed < self._end
+        folder = self._node.history_file(1).parent
         last = max((last_page(file) for file in self._last_files), default=0)
         return torn_to(lambda number: folder / self._history.file(number * SEGMENT), replayed) < last
 
@@ -102,7 +116,12 @@ class Archive:
         shutil.rmtree(data, ignore_errors=True)
         if backup.restored_size > spare(data.parent):
             raise NoRoom
-        await self._offsite.unpack(backup, self._history.timeline, data, "--process-max=4", *_options(target))
+        timeline = backup.timeline if self._unarchived else self._history.timeline
+        await self._offsite.unpack(backup, timeline, data, "--process-max=4", *_options(target))
+        if self._unarchived:  # pgBackRest may refuse a timeline that its repository does not know.
+            shutil.copyfile(self._unarchived, data / "pg_wal" / self._unarchived.name)
+            with (data / "postgresql.auto.conf").open("a") as settings:
+                settings.write(f"recovery_target_timeline = '{self._history.timeline}'\n")
         for file in self._last_files:
             shutil.copyfile(file, data / "pg_wal" / file.name)
         self._programs.hand_over(data / "pg_wal")
@@ -145,7 +164,8 @@ class Archive:
 async def opened(location: Location, key: Path | None) -> AsyncIterator[Archive]:
     secret = node = None
     if location.folder and (location.folder / FOLDER / INFO).exists() and not key:
-        node, location = location.folder, locate(str(location.folder / FOLDER))
+        node = Timelines(location.folder, location.folder / "postgres")
+        location = locate(str(location.folder / FOLDER))
     elif not (key and (secret := archive_key(key))):
         raise Hindrance("--key must name the authority's folder, or the identity folder of a store node")
     with draft_folder(Path(tempfile.gettempdir())) as work:
@@ -155,9 +175,22 @@ async def opened(location: Location, key: Path | None) -> AsyncIterator[Archive]
         offsite.configure(offsite.options(secret))
         if not (history := (await offsite.holdings()).history):
             raise Hindrance("there is no archive")
-        archive = Archive(offsite, programs, data, await offsite.catalog(), history)
-        await archive.gather_end(node)
+        archive = Archive(offsite, programs, data, await offsite.catalog(), history, node)
+        await archive.gather_end()
         yield archive
+
+
+def _last_history(archived: History, node: Timelines) -> History:
+    if not _has_history(node, last := node.last_entered(1)):
+        return archived
+    own = node.history(last)
+    if is_rival(archived, own):
+        raise Hindrance("its archive is of another history than its database, so use another node's")
+    return own if last > archived.timeline else archived
+
+
+def _has_history(node: Timelines, timeline: int) -> bool:
+    return (file := node.history_file(timeline)).exists() and is_history(file.read_bytes())
 
 
 def _options(target: Target) -> tuple[str, ...]:

@@ -4,13 +4,18 @@ import asyncio
 import contextlib
 import os
 import shutil
+import time
 from pathlib import Path
 
+import structlog
+
+from enbanc.files import sync_folder
 from enbanc.replica.archive.backrest import BackRest, spare
 from enbanc.replica.archive.catalog import INFO, Backup, Catalog
 from enbanc.replica.archive.failures import NoRoom
+from enbanc.replica.archive.rivals import has_rival
 from enbanc.replica.config import StoreConfig
-from enbanc.replica.election.timelines import format_lsn
+from enbanc.replica.election.timelines import History, format_lsn
 from enbanc.replica.postgres.disk import Disk
 
 FOLDER = "archive"
@@ -27,6 +32,17 @@ class Repository(BackRest):
         """Once the node has a database."""
         self.attach(self._config.node, self._disk, {"repo1-path": self.folder})
         await self.claim()
+
+    def set_aside_if_rival(self, own: History) -> None:
+        """It goes where the database of that history went, and stays as long."""
+        files = ((path, (self.folder / path).read_bytes()) for path in self._catalog().histories)
+        if has_rival(files, own):
+            place = self._disk.set_aside / f"{FOLDER}-{time.time_ns()}"
+            structlog.get_logger().error("the archive is of another history", set_aside_as=str(place))
+            place.parent.mkdir(exist_ok=True)
+            self.folder.rename(place)
+            sync_folder(self.folder.parent)
+            self.spoiled, self._histories = set(), {}
 
     async def _listing(self) -> Catalog:
         return await asyncio.to_thread(self._catalog)

@@ -89,13 +89,17 @@ class Timelines:
         """The files that, left empty, make PostgreSQL skip to `number`. It takes the first with no file."""
         return [path for n in range(own + 1, number) if not (path := self.history_file(n)).exists()]
 
+    def last_entered(self, least: int) -> int:
+        """The latest timeline on which this log has a record, if that is later than `least`."""
+        return max([least, *(n for n in self._known() if n > least and self._entered(n))])
+
     def forget_unentered(self, checkpointed: int) -> None:
         """Removes the timelines on which this log has nothing. A standby fetches them again.
 
         PostgreSQL aims for the newest, and refuses to start if that branched off before the log's end.
         Its first file begins with a copy of the parent's, which it hides even while it is half fetched.
         """
-        own = max([checkpointed, *(n for n in self._known() if n > checkpointed and self._entered(n))])
+        own = self.last_entered(checkpointed)
         for number in self._known():
             if number > own:
                 for file in self._log.glob(f"{number:08X}{'[0-9A-F]' * 16}"):
