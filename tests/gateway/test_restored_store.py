@@ -90,6 +90,21 @@ async def test_a_later_masking_rule_holds_after_a_restore(
         assert (await new.store.accounts.authenticate((await again(rig.user, new)).key)).always_masked
 
 
+@pytest.mark.parametrize(("removals", "ending"), [(None, "failed"), ("record", None)])
+async def test_a_waiting_session_is_not_sent_if_nothing_knows_whether_it_was_withdrawn(
+    rig: Rig, tokenizer: Tokenizer, removals: str | None, ending: str | None
+) -> None:
+    running, clear, masked = [
+        await rig.user.create(prompt="The heron pays", mask=mask)
+        for mask in (False, False, {"hide": ["pays"]})
+    ]
+    await rig.puppet.commit(running, rig.spell("rent"))
+    await backups.back_up(OLD, BACKUP)
+    async with restored(tokenizer, removals) as new:
+        found = await new.store.sessions.progress([running, clear, masked])
+        assert [found[name].finish_reason for name in (running, clear, masked)] == [None, ending, ending]
+
+
 async def test_a_batch_that_had_completed_finishes_its_started_lines(rig: Rig, tokenizer: Tokenizer) -> None:
     batch = await (desk := Desk(rig)).submit([line("a")])
     [session] = await desk.open_sessions(1)

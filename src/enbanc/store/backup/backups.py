@@ -272,6 +272,8 @@ async def restore_from(
             await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
         else:
             await Forgotten(target).note(await hides.anybody(target))
+        if not (knows_all or is_latest):
+            await hides.withdraw_waiting(target)
         masked_firms = [] if removals or is_latest else await hides.mask_everybody(target)
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"

@@ -9,6 +9,9 @@ from enbanc.store.layout import Layout
 from enbanc.store.tables.accounts import Accounts
 from enbanc.store.tables.families import is_origin
 from enbanc.store.tables.scopes import choices_in, is_matter
+from enbanc.store.tables.unstarted import failing
+
+_WAITED = "it had not started when the store was backed up, and its masking may be outdated; send it again"
 
 
 async def anybody(restored: Reader) -> set[str]:
@@ -26,6 +29,12 @@ async def mask_everybody(restored: Database) -> list[str]:
     for firm in firms.values():
         await accounts.set_always_masked(f"firm/{firm}", True, secrets.token_hex(8))
     return sorted(firms.values())
+
+
+async def withdraw_waiting(restored: Database) -> None:
+    """A later Hide, rule or revocation would have failed those that have no token, and none is known."""
+    waiting = [name for (name,) in await restored.read("SELECT id FROM live WHERE count = 0")]
+    await restored.transact(failing(waiting, _WAITED))
 
 
 async def by_choices(restored: Reader, later: Reader, tables: Layout) -> set[str]:

@@ -62,6 +62,7 @@ _BARRIER = f"""SELECT txid_current(), pg_logical_emit_message(true, 'enbanc', ''
 A standby refuses the first call with a code that says why, and the second only as an internal error.
 A replicated store that is stopped, since its disks may be old, allows both and refuses the third.
 """
+_STOPPED = "the store has made itself read-only, and `enbanc store status` says why"
 _FROZEN_S = 5.0
 """The server undoes a transaction whose node has been silent so long, so that its locks hold nobody up."""
 _SLOWEST_BYTES_PER_S = 100_000
@@ -268,7 +269,12 @@ class PostgresDatabase:
     async def _barrier(self, connection: Connection) -> None:
         """Time in which our own loop was computing is not the store's slowness."""
         began = time.monotonic() - time.thread_time()
-        await self._fetch(connection, (_BARRIER, ()))
+        try:
+            await self._fetch(connection, (_BARRIER, ()))
+        except asyncpg.ReadOnlySQLTransactionError as error:
+            if "nextval" in str(error.message):
+                raise ConnectionError(_STOPPED) from None
+            raise
         self._barrier_s = time.monotonic() - time.thread_time() - began
         self._distance_s = distance_s(connection)
         while self._distance_s > _FAR_S and self._if_far:
