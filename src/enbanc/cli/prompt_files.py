@@ -17,6 +17,9 @@ Note = Callable[[str], None]
 FORMATTED = (".md", ".docx")
 _SHEETS = (".csv", ".tsv")
 _TAB = re.compile(r"\S *\t+ *\S")
+_ALIGNED = re.compile(
+    r"[^\s.)] {3,}\S|\S  +prompts?(?:  | ?$)|^ *prompts?  +\S", re.IGNORECASE | re.MULTILINE
+)
 _BLANK_LINES = re.compile(r"\n\s*\n")
 
 
@@ -105,6 +108,7 @@ def _require_no_columns(path: Path, text: str, *, has_table: bool = False) -> No
     signs = {
         "a table": has_table or TABLE_RULE.search(text),
         "tabs": _TAB.search(text),
+        "columns that are lined up with spaces": _ALIGNED.search(text),
         "a header row": any(len(each.titles) > 1 for each in possible_headers(text)),
     }
     for sign in filter(signs.get, signs):

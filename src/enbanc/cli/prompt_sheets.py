@@ -96,15 +96,26 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
         if is_wider or (is_bare and _SEPARATOR.search(source.strip())):
             fix = "put the prompt in quotes, or give each column a title"
             raise SheetError(f"line {line}: more cells than titles; {fix}")
-        row, mark = dict(zip(header.columns, cells, strict=False)), header.delimiter
-        if (
-            mark in _IN_PROSE
-            and not header.is_spaced
-            and row.get("prompt")
-            and f"{row['prompt']}{mark} " in source
-        ):
-            raise SheetError(f'line {line}: the prompt may go on after its "{mark}"; put it in quotes')
-        yield line, row
+        if cut := _cut_cell(header, cells, source):
+            raise SheetError(f'line {line}: {cut} may go on after its "{header.delimiter}"; put it in quotes')
+        if len(cells) <= titled[-1]:
+            fix = "delete any text that is no prompt, and give a row its empty cells too"
+            raise SheetError(f"line {line}: fewer cells than titles; {fix}")
+        yield line, dict(zip(header.columns, cells, strict=False))
+
+
+def _cut_cell(header: Header, cells: list[str], source: str) -> str:
+    """The cell whose end may be the comma of a sentence or a name, since a space follows.
+
+    Under a header that is itself so spaced, only the words after the prompt can show it.
+    """
+    mark = header.delimiter
+    for column, cell, after in zip(header.columns, cells, cells[1:], strict=False):
+        is_prose = cell and after and re.search(f"{re.escape(cell + mark)} +{re.escape(after[0])}", source)
+        goes_on = not header.is_spaced or (column == "prompt" and (" " in after or after[:1].islower()))
+        if mark in _IN_PROSE and is_prose and goes_on:
+            return f"the {column or 'text'}"
+    return ""
 
 
 def _first_records(text: str, delimiter: str) -> Iterator[_Record]:

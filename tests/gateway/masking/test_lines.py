@@ -10,7 +10,7 @@ import pytest
 from enbanc.domain.session import NewSession
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
-from tests.gateway.batches.desk import line
+from tests.gateway.batches.desk import CHAT, RESPONSES, line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.page.test_instructions import serve_chat
 from tests.gateway.rig import until
@@ -91,6 +91,40 @@ async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
 ) -> None:
     batch = await office.run([line("a", **{"matter": "Sale"} | slip), line("b", matter="Sale"), line("c")])
     assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")]
+
+
+async def _conversation(office: Office, way: str, **fields: Any) -> tuple[str, dict[str, Any]]:
+    """A route, and a body that continues a masked answer in that way."""
+    await office.write([first := await office.respond("Hi", mask=True, max_output_tokens=2, **fields)])
+    turns = [{"role": "assistant", "content": "Hi", "id": first}, {"role": "user", "content": ELK}]
+    if way == "previous_response_id":
+        return RESPONSES, {way: first, "input": ELK}
+    return CHAT if way == "messages" else RESPONSES, {way: turns}
+
+
+@pytest.mark.parametrize("way", ["messages", "input", "previous_response_id"])
+async def test_a_failed_lines_hide_holds_in_its_conversation(office: Office, way: str) -> None:
+    url, body = await _conversation(office, way)
+    batch = await office.run([line("a", url, **body, mask=HIDE, temperature=9), line("b", url, **body)], url)
+    [written] = await office.records(batch.output_file_id)
+    assert (await office.got(written["response"]["body"]["id"])).endswith("The [Name 1] deal")
+
+
+@pytest.mark.parametrize(
+    ("matter", "slip"),
+    [
+        ("", {"extra_body": {"mask": HIDE}}),
+        ("", {"mask": HIDE, "input": [{"role": "assistant", "content": "Gone", "id": "resp_" + "0" * 24}]}),
+        ("Sale", {"mask": {"hide": "elk"}, "matter": "Sale"}),
+    ],
+    ids=["misplaced", "a source is gone", "the source's matter"],
+)
+async def test_a_hide_that_is_not_kept_bars_its_conversation(
+    office: Office, matter: str, slip: dict[str, Any]
+) -> None:
+    url, body = await _conversation(office, "previous_response_id", matter=matter)
+    lines = line("a", url, **body | slip), line("b", url, **body), line("c", url, input=ELK)
+    assert (await office.failures(await office.run(lines, url)))[1:] == [("b", "earlier_hide_failed")]
 
 
 async def test_an_unrelated_deletion_spares_the_names_found_in_a_prefill(office: Office) -> None:

@@ -12,12 +12,21 @@ import msgspec
 import structlog
 
 from enbanc.chores import describe
-from enbanc.domain.request import MAX_SEED, RequestError, SessionRequest, convert, dated, parse_object
+from enbanc.domain.request import (
+    MAX_SEED,
+    ConversationRequest,
+    RequestError,
+    SessionRequest,
+    convert,
+    dated,
+    parse_object,
+)
 from enbanc.gateway.batches.uploads import BLANK
 from enbanc.gateway.context import MAX_BODY, Gateway, require_few_brackets
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.openai import conversations, requests
-from enbanc.gateway.openai.shapes import ChatRequest, Delivery, ResponseRequest
+from enbanc.gateway.openai.messages import session_of
+from enbanc.gateway.openai.shapes import ChatRequest, Delivery, Message, ResponseRequest
 from enbanc.gateway.starting.intake import Ask, Asker
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.batches import BatchRecord, LineResult
@@ -26,6 +35,9 @@ from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
 _HIDE = re.compile(rb'"hide\\?"\s{0,20}:')
+_SOURCE = re.compile(rb'"(?:id|previous_response_id)"\s*:\s*"(\w{24,70})"')
+_NO_MATTER = "none"
+"""As `LineResult.unsaved_hides`. Only lines that have sources can rely on such Hides."""
 _SEAM = 30
 """The bytes of one piece in which `_HIDE` may begin, and end in the next."""
 _NAMES = {
@@ -45,6 +57,12 @@ class Line:
     may_hide: bool = False
     """Whether it has a field called `hide` anywhere. That is known even if it cannot be parsed."""
     _completions: list[SessionRequest] = field(default_factory=list)
+
+    @property
+    def sources(self) -> list[str]:
+        """The sessions that it names anywhere. They are known even if it cannot be parsed."""
+        found = (Message("assistant", "", id=name.decode()) for name in _SOURCE.findall(self.content))
+        return list(dict.fromkeys(filter(None, map(session_of, found))))
 
     def check(self, endpoint: str) -> None:
         """All that needs no roster and no store."""
@@ -78,8 +96,9 @@ class Line:
 
     def heed(self, unsaved_hides: Mapping[str, LineResult]) -> None:
         """Refuses it if it may rely on an earlier line's Hides that could not be kept."""
-        if self.delivery and self.delivery.matter.strip() and not self.result.failure:
-            for key in "", matter_key(self.delivery.matter):
+        if unsaved_hides and self.delivery and not self.result.failure:
+            stated = ["", matter_key(label)] if (label := self.delivery.matter).strip() else []
+            for key in unsaved_hides if self.sources else stated:  # A source may be of any matter or family.
                 if (earlier := unsaved_hides.get(key)) and earlier.place < self.result.place:
                     message = (
                         f"line {earlier.line} has terms to hide that could not be kept; correct it first"
@@ -90,22 +109,26 @@ class Line:
         self.result = failed(self.result, error)
 
     async def _keep_hides(self, gateway: Gateway, asker: Asker) -> None:
-        key: str | None = ""
+        key = ""
         try:
             envelope = _parsed(bytes(self.content).rstrip(BLANK))
             fields = envelope | body if isinstance(body := envelope.get("body"), dict) else envelope
             if label := convert({"matter": fields.get("matter") or ""}, SessionRequest).matter.strip():
                 key = matter_key(label)
             elif "matter" in fields or b'"matter' not in self.content:
-                key = None
+                key = _NO_MATTER
             mask = fields.get("mask")
             if key != "" and isinstance(mask, dict) and "hide" in mask and self.content.count(b'"hide":') < 2:
-                parent = None if key else fields.get("previous_response_id")
-                if mask["hide"] and (key or parent):
-                    hides = {"matter": label, "parent": parent, "mask": {"hide": mask["hide"]}}
-                    await gateway.intake.keep_hides(asker, convert(hides, SessionRequest))
+                hides = {"matter": label, "mask": {"hide": mask["hide"]}}
+                if not label:
+                    hides |= {"parent": fields.get("previous_response_id") or None, "referred": self.sources}
+                if mask["hide"] and (label or hides["parent"] or hides["referred"]):
+                    await gateway.intake.keep_hides(asker, convert(hides, ConversationRequest))
                 return
-        except (ApiError, StoreError):
+        except ApiError as error:
+            if error.status != 404:  # A source is gone.
+                raise
+        except StoreError:
             raise
         except RequestError:
             pass

@@ -365,10 +365,5 @@ def _obstacle(error: ApiError, result: LineResult | None = None) -> Obstacle:
 def _may_be_masked(line: Line) -> bool:
     asked = line.delivery
     return line.may_hide or bool(
-        asked
-        and (
-            asked.mask
-            or (asked.matter and asked.mask is None)
-            or getattr(asked, "previous_response_id", None)
-        )
+        asked and (asked.mask or (asked.matter and asked.mask is None) or line.sources)
     )

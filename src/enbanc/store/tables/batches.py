@@ -53,7 +53,7 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     tokens: tuple[int, int, int] = (0, 0, 0)
     """Read, cached and written."""
     unsaved_hides: str | None = None
-    """If it failed with Hides that could not be kept, the key of their matter, or "" if that is unknown."""
+    """If it failed with Hides that could not be kept: their matter's key, "none", or "" if unknown."""
     open: bool = False
     """Whether it only says that the line has started."""
     attempt: str = ""
