@@ -559,8 +559,13 @@ The README's known issues say which are still open.
 - [WRONG-78: a busy firm's lawyers were told a third of their wait](bug-wrong-78-busy-firm.md)
 - [OTHER-45: reading a lone contract raises NothingCommitted](bug-other-45-reading-pages.md)
 - [OTHER-46: damage that takes Prometheus's key clears StoreDamaged](bug-other-46-lost-scrape-key.md)
-- [LOSS-59: a node keeps a rival timeline's log in its archive](bug-loss-59-rival-log.md)
+- [LOSS-59: a node kept a rival timeline's log in its archive](bug-loss-59-rival-log.md)
 - [WRONG-67: with no coordinator, the status called running gateways gone](bug-wrong-67-no-coordinator.md)
 - [WRONG-68: a user with many queued sessions was told too short a wait](bug-wrong-68-short-wait.md)
 - [STOP-77: a store node whose certificate had expired never ended](bug-stop-77-expired-node-lingers.md)
 - [OTHER-48: the status called a full disk slow](bug-other-48-full-disk-called-slow.md)
+- [LOSS-62: a node's folder did not restore just after an election](bug-loss-62-unarchived-timeline.md)
+- [LEAK-71: waiting sessions ran despite a restore's masking rule](bug-leak-71-waiting-after-a-restore.md)
+- [OTHER-47: a stopped store blamed its nodes](bug-other-47-stopped-store.md)
+- [LEAK-65: a failed line's Hide was dropped in a conversation](bug-leak-65-conversations-hides.md)
+- [WRONG-72: `enbanc batch` misread sheets that were typed or pasted](bug-wrong-72-typed-sheets.md)

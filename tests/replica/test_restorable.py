@@ -307,7 +307,7 @@ async def test_old_disks_confirm_nothing_before_the_archive_has_been_read(tmp_pa
         with pytest.raises(StoreError):
             async with await open_store(trio.address) as store:
                 await store.registry.put("note", b"never shipped")
-        with pytest.raises(StoreError, match="read-only"):
+        with pytest.raises(StoreError, match="has made itself read-only"):
             async with Store(connect(trio.address)) as store:
                 await store.registry.get("note")
         await shipped(trio.address, lambda state: "writes are stopped until it is read" in state.failure)
