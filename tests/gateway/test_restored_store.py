@@ -8,10 +8,12 @@ import pytest
 
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store.backup import backups
+from enbanc.store.backup.undeleting import Obstacle, Selection
 from enbanc.store.tables import forgotten
 from tests.gateway.batches.desk import ANSWER, Desk, line
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig, until
+from tests.store.test_undelete import undelete
 
 OLD, BACKUP = "store.db", Path("backup")
 ASKED = {"prompt": "The heron pays", "matter": "Nest"}
@@ -103,6 +105,14 @@ async def test_a_waiting_session_is_not_sent_if_nothing_knows_whether_it_was_wit
     async with restored(tokenizer, removals) as new:
         found = await new.store.sessions.progress([running, clear, masked])
         assert [found[name].finish_reason for name in (running, clear, masked)] == [None, ending, ending]
+
+
+async def test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(rig: Rig) -> None:
+    first = await rig.user.create("The heron")
+    await backups.back_up(OLD, BACKUP)
+    for name in await rig.user.create("The heron pays", parent=first, mask={"hide": ["heron"]}), first:
+        await rig.user.call("DELETE", f"/v1/sessions/{name}")
+    assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
 
 
 async def test_a_batch_that_had_completed_finishes_its_started_lines(rig: Rig, tokenizer: Tokenizer) -> None:

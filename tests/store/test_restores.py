@@ -597,7 +597,8 @@ async def test_a_backup_ends_and_is_one_moment_while_sessions_keep_starting_and_
         async with await open_store("whole.db") as restored:
             held = (await ids(restored))[::-1]
             assert held == [session.id for session in chain[: len(held)]]
-            assert [lease.session for lease in await restored.ledger.leases()] == held[-6:]
+            endings = [each.finish_reason for each in await restored.sessions.get_many(held)]
+            assert endings == ["cancelled"] * (len(held) - 6) + ["failed"] * 6  # The open ones had no token.
 
 
 async def test_a_backup_holds_a_session_that_committed_after_one_with_a_higher_number(

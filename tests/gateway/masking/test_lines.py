@@ -93,6 +93,20 @@ async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
     assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")]
 
 
+@pytest.mark.parametrize("quotes", ["“”", "''", ("", "")])
+async def test_a_hide_in_other_quotes_bars_its_matters_lines(office: Office, quotes: str) -> None:
+    typed = line("a", matter="Sale", mask=HIDE).replace(b'"hide"', "hide".join(quotes).encode())
+    batch = await office.run([typed, line("b", matter="Sale"), line("c")])
+    assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")]
+
+
+async def test_an_erased_line_bars_the_lines_that_may_need_its_hides(office: Office) -> None:
+    first = await office.run([line("a", matter="Sale", mask=HIDE), line("b", matter="Sale"), line("c")])
+    await office.delete((await office.records(first.output_file_id))[0]["response"]["body"]["id"])
+    again = await office.ended(await office.create(first.input_file_id))
+    assert await office.failures(again) == [(None, "session_deleted"), ("b", "earlier_hide_failed")]
+
+
 async def _conversation(office: Office, way: str, **fields: Any) -> tuple[str, dict[str, Any]]:
     """A route, and a body that continues a masked answer in that way."""
     await office.write([first := await office.respond("Hi", mask=True, max_output_tokens=2, **fields)])

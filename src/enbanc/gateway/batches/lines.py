@@ -34,11 +34,12 @@ from enbanc.store.tables.files import LARGEST_PIECE
 from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
-_HIDE = re.compile(rb'"hide\\?"\s{0,20}:')
+_HIDE = re.compile(rb"[Hh]ide[^\w\s]{0,6}\s{0,20}:")
+"""With any quotes or none, as a line may have after an edit by hand."""
 _SOURCE = re.compile(rb'"(?:id|previous_response_id)"\s*:\s*"(\w{24,70})"')
 _NO_MATTER = "none"
 """As `LineResult.unsaved_hides`. Only lines that have sources can rely on such Hides."""
-_SEAM = 30
+_SEAM = 31
 """The bytes of one piece in which `_HIDE` may begin, and end in the next."""
 _NAMES = {
     "/v1/completions": ("prompt", "max_tokens"),
@@ -102,11 +103,19 @@ class Line:
                 if (earlier := unsaved_hides.get(key)) and earlier.place < self.result.place:
                     message = (
                         f"line {earlier.line} has terms to hide that could not be kept; correct it first"
+                        if earlier.line
+                        else f"request {earlier.place} was erased with any Hides in it; upload the file anew"
                     )
                     self.refuse(ApiError(400, "earlier_hide_failed", message, "mask"))
 
     def refuse(self, error: ApiError) -> None:
         self.result = failed(self.result, error)
+
+    def refuse_as_erased(self, error: ApiError) -> None:
+        """Nothing says what one hid that was erased before it was read."""
+        self.refuse(error)
+        if self.may_hide or not self.content:
+            self.result = msgspec.structs.replace(self.result, unsaved_hides="")
 
     async def _keep_hides(self, gateway: Gateway, asker: Asker) -> None:
         key = ""

@@ -202,7 +202,8 @@ class Run:
         if erased := [line for line in wave if not line.content]:
             reason = await self._why_erased()
             for line in erased:
-                line.refuse(reason)
+                line.refuse_as_erased(reason)
+                self._note_unsaved_hides(line.result)
         if stop:
             for line in fresh:
                 line.refuse(results.stopped(stop))
@@ -273,7 +274,7 @@ class Run:
                 if not await self._store.files.is_erased(batch_ids.input_file(batch.id), place):
                     self._wave.append(line)  # It has a row by now, or the batch has been stopped.
                     return
-                line.refuse(await self._why_erased())
+                line.refuse_as_erased(await self._why_erased())
             except ApiError as error:
                 self._postpone(line, _obstacle(error, line.result))
                 return

@@ -139,7 +139,10 @@ class Archive:
         except ProgramFailed as error:
             if target is not None and _NOT_REACHED in str(error):
                 at = target.at if isinstance(target, Commit) else target
-                raise Hindrance(f"its log does not reach {when(at)}. For its end, leave --at out") from None
+                raise Hindrance(
+                    f"its log does not reach {when(at)}, or could not be read so far. "
+                    "If the archive should have that moment, try again. For its end, leave --at out"
+                ) from None
             raise
 
     async def last_commit(self, at: float) -> Commit | None:
