@@ -6,4 +6,4 @@
 
 **Fix.** The error names both causes, and says to try again. It does not tell them apart.
 
-**Test.** `test_a_mistaken_deletion_is_undone` has the words.
+**Test.** `test_a_folder_catches_up_and_a_restore_passes_no_hole_in_silence` requires the advice.

@@ -569,3 +569,5 @@ The README's known issues say which are still open.
 - [OTHER-47: a stopped store blamed its nodes](bug-other-47-stopped-store.md)
 - [LEAK-65: a failed line's Hide was dropped in a conversation](bug-leak-65-conversations-hides.md)
 - [WRONG-72: `enbanc batch` misread sheets that were typed or pasted](bug-wrong-72-typed-sheets.md)
+- [LEAK-66: a line whose Hide was erased or mistyped barred nothing](bug-leak-66-erased-hides.md)
+- [WRONG-77: a failing bucket was reported as an archive that lacks the moment](bug-wrong-77-unread-log.md)

@@ -182,6 +182,7 @@ async def test_a_folder_catches_up_and_a_restore_passes_no_hole_in_silence(tmp_p
         for moment, answer in ("2020-01-01", "goes back only to"), ("2100-01-01", "log does not reach"):
             status, shown = await restore(trio, folder, tmp_path / "none.db", "--at", moment)
             assert status == 1 and answer in shown
+        assert "try again" in shown
 
         for file in max(folder.rglob("*.part")), *folder.rglob(f"{name}-*.zst"):
             os.truncate(file, 40)
