@@ -8,4 +8,4 @@
 
 **Fix.** The restore follows the last timeline that the node's own log has entered, by the rule that the node uses as it starts. The same three folders then restored.
 
-**Test.** `test_a_nodes_folder_restores_a_timeline_that_its_archive_had_yet_to_take`.
+**Test.** `test_a_nodes_folder_restores_while_it_runs_and_just_after_an_election`.

@@ -571,3 +571,4 @@ The README's known issues say which are still open.
 - [WRONG-72: `enbanc batch` misread sheets that were typed or pasted](bug-wrong-72-typed-sheets.md)
 - [LEAK-66: a line whose Hide was erased or mistyped barred nothing](bug-leak-66-erased-hides.md)
 - [WRONG-77: a failing bucket was reported as an archive that lacks the moment](bug-wrong-77-unread-log.md)
+- [STOP-82: a restore from a running node's folder was refused as damaged](bug-stop-82-running-node.md)

@@ -9,6 +9,7 @@ import pytest
 from enbanc.replica.archive.rivals import is_rival
 from enbanc.replica.election.timelines import History
 from enbanc.store import open_store
+from tests.replica.load import loaded
 from tests.replica.test_archive import command
 from tests.replica.test_rejoining import superuser
 from tests.replica.test_restorable import noted
@@ -74,10 +75,14 @@ async def test_the_archive_of_a_disk_from_a_twin_timeline_restores_the_store(tmp
 
 
 @pytest.mark.heavy
-async def test_a_nodes_folder_restores_a_timeline_that_its_archive_had_yet_to_take(tmp_path: Path) -> None:
+async def test_a_nodes_folder_restores_while_it_runs_and_just_after_an_election(tmp_path: Path) -> None:
     with Trio(tmp_path) as trio:
         await trio.archived()
         primary, standby, _ = await trio.healthy()
+        async with loaded(trio.address):
+            status, shown = await command("restore", trio.folder(primary), "--store", tmp_path / "live.db")
+        assert status == 0, shown
+
         archive = trio.folder(standby) / "archive"
         trio.kill(primary)
         trio.signal(standby, signal.SIGSTOP)

@@ -57,6 +57,8 @@ class Archive:
         """Of the log after the archive's whole files."""
         self._end: float = 0
         """A replay of all the log must come to this place."""
+        self._last_page = 0
+        """Of the node's own log, before any was copied. The node may be running."""
 
     async def gather_end(self) -> None:
         plan, history = self._plan, self._history
@@ -79,6 +81,7 @@ class Archive:
         while (file := folder / self._history.file(lsn)).exists():
             self._last_files.append(file)
             lsn += SEGMENT
+        self._last_page = max(map(last_page, self._last_files), default=0)
         own = [parse_name(each.name) for each in folder.glob("[0-9A-F]" * 24)]
         joined = self._last_files or (folder / self._history.file(lsn - SEGMENT)).exists()
         return all(
@@ -93,8 +96,9 @@ class Archive:
         if replayed < self._end or not self._node:
             return replayed < self._end
         folder = self._node.history_file(1).parent
-        last = max((last_page(file) for file in self._last_files), default=0)
-        return torn_to(lambda number: folder / self._history.file(number * SEGMENT), replayed) < last
+        return (
+            torn_to(lambda number: folder / self._history.file(number * SEGMENT), replayed) < self._last_page
+        )
 
     def backups_for(self, target: Target) -> list[Backup]:
         """The best first. The log leads to the same place from each."""
