@@ -128,7 +128,7 @@ class Line:
                 key = _NO_MATTER
             mask = fields.get("mask")
             if key != "" and isinstance(mask, dict) and "hide" in mask and self.content.count(b'"hide":') < 2:
-                hides = {"matter": label, "mask": {"hide": mask["hide"]}}
+                hides: requests.Fields = {"matter": label, "mask": {"hide": mask["hide"]}}
                 if not label:
                     hides |= {"parent": fields.get("previous_response_id") or None, "referred": self.sources}
                 if mask["hide"] and (label or hides["parent"] or hides["referred"]):
