@@ -20,7 +20,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
 from enbanc.store.tables.batches import LineResult
-from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
 from tests.store.furnished import BATCH, FILE, LINE, REFUSED, answers, begin_batch, finish_batch, furnish
 from tests.store.harm import lose
 from tests.store.samples import ROSTER, accepts, append, create, roster, tokens
@@ -174,7 +174,7 @@ async def test_a_lost_cap_hides_no_dispute_and_stops_nothing(store: Store, addre
     await standings.note_cap(seat, cap := Cap(64, True, frozenset("a")))
     await standings.dispute(seat, "it disagrees", 1)
     await lose(store, address, "documents", "name LIKE 'standing/cap/%'")
-    assert await standings.read() == ({seat: "it disagrees"}, {}, {})
+    assert await standings.read() == ({seat: "it disagrees"}, {}, {seat: Tenure(disputes=(1,))})
     await standings.note_cap(seat, cap)
     assert await repair.check(address) == []
 

@@ -34,7 +34,7 @@ from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
 from enbanc.store.sqlite.executor import Connection
 from enbanc.store.tables.scopes import choices_in
-from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
 from enbanc.wire.identity.certificates import Root
 from enbanc.wire.identity.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 from tests.store.samples import ROSTER, append, create, request, roster, tokens
@@ -536,7 +536,9 @@ async def test_a_server_that_was_forgotten_or_trusted_stays_so(old: Store, addre
     await backups.back_up("old.db", Path("removals"), removals_only=True)
     await backups.restore(Path("backup"), address, removals=record)
     async with await open_store(address) as restored:
-        assert [list(each) for each in await Standings(restored).read()] == [[kept], [kept], []]
+        disputes, caps, tenures = await Standings(restored).read()
+        assert (list(disputes), list(caps)) == ([kept], [kept])
+        assert tenures == dict.fromkeys([gone, kept], Tenure(disputes=(1,)))
 
 
 async def test_a_slow_backup_does_not_replace_one_that_overtook_it(
