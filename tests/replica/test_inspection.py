@@ -96,7 +96,7 @@ async def test_an_examination_to_the_end_outlasts_the_first_login(
 async def test_a_login_that_a_full_disk_refuses_shows_no_damage(
     monkeypatch: pytest.MonkeyPatch, refusal: str, is_damage: bool
 ) -> None:
-    monkeypatch.setattr(pages, "_connect", AsyncMock(side_effect=asyncpg.InternalServerError(refusal)))
+    monkeypatch.setattr(pages, "login", AsyncMock(side_effect=asyncpg.InternalServerError(refusal)))
     found = ""
     with contextlib.suppress(asyncpg.InternalServerError):
         found = await pages.damage("node", MagicMock(), float)

@@ -17,7 +17,7 @@ from enbanc.replica.election.members import Members
 from enbanc.replica.election.rules import EMPTY, Position, Term
 from enbanc.replica.election.timelines import SEGMENT, History, file_name
 from enbanc.replica.health.status import Status
-from enbanc.replica.integrity import pages, rewriting
+from enbanc.replica.integrity import catalogue, pages, rewriting
 from enbanc.replica.integrity.inspector import Inspector
 from enbanc.replica.postgres.disk import Disk
 from enbanc.store import open_store
@@ -44,6 +44,7 @@ async def test_a_table_is_not_rewritten_over_the_only_copy_of_its_rows(
     member = MagicMock(reading=SimpleNamespace(recovering=False), reign="term", reprieved=True, damaged=False)
     member.hears_checked_primary, member.verification.attempt = False, AsyncMock(return_value="")
     monkeypatch.setattr(pages, "damage", AsyncMock(return_value=pages.LostPage("a blank page", "keys")))
+    monkeypatch.setattr(catalogue, "mend", AsyncMock())
     monkeypatch.setattr(rewriting, "rewrite", rewrite := AsyncMock())
     monkeypatch.setattr("enbanc.replica.integrity.inspector._RETRY_S", 0)
     inspecting = asyncio.create_task(Inspector(MagicMock(), MagicMock(), member).run(MagicMock()))

@@ -132,7 +132,7 @@ async def test_a_file_that_the_disk_cannot_read_is_damage(
             return file.read()
 
     monkeypatch.setattr(Path, "read_bytes", read_bytes)
-    monkeypatch.setattr(pages, "_connect", AsyncMock(return_value=MagicMock(execute=AsyncMock())))
+    monkeypatch.setattr(pages, "login", AsyncMock(return_value=MagicMock(execute=AsyncMock())))
     monkeypatch.setattr(pages._Inspection, "_ask", database.ask)
     disk: Any = SimpleNamespace(data=database.data)
     if number == errno.EIO:

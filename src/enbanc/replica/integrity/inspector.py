@@ -14,7 +14,7 @@ import structlog
 from enbanc.replica.config import StoreConfig
 from enbanc.replica.election.member import Member
 from enbanc.replica.health.status import POLL_S
-from enbanc.replica.integrity import pages, rewriting
+from enbanc.replica.integrity import catalogue, pages, rewriting
 from enbanc.replica.postgres.disk import Disk
 from enbanc.store.postgres.servers import LOST
 
@@ -65,7 +65,7 @@ class Inspector:
 
     async def _inspect(self, condemn: Callable[[str], None], archived: _Archived | None) -> None:
         """Files can be ahead of a replay that has begun again, so what is found during that must recur."""
-        member, disk, due, excuse, reading = self._member, self._disk, 0.0, "", None
+        member, due, excuse, reading = self._member, 0.0, "", None
         while True:
             await asyncio.sleep(POLL_S)
             before, reading = reading, member.reading
@@ -77,7 +77,7 @@ class Inspector:
                 continue
             reign, needed = member.reign, member.reprieved and not member.hears_checked_primary
             try:
-                found = await pages.damage(self._config.node, disk, self._pace, disk.spare) if whole else ""
+                found = await self._look() if whole else ""
                 if (not found or isinstance(found, pages.LostPage)) and not reading.recovering:
                     found = await member.verification.attempt() or found
             except LOST as error:
@@ -106,6 +106,15 @@ class Inspector:
             else:
                 member.reprieved = False
             self.cut_short, due = 0, time.monotonic() + _EVERY_S
+
+    async def _look(self) -> str:
+        node, disk, taking_office = self._config.node, self._disk, self._member.unchecked
+        if taking_office:
+            await catalogue.mend(node, disk)
+        found = await pages.damage(node, disk, self._pace, disk.spare)
+        if taking_office and not found:
+            await catalogue.guard(node, disk)
+        return found
 
     async def _may_rewrite(self, reign: str, archived: _Archived | None) -> bool:
         """A rewrite reaches every standby, and one that is damaged elsewhere may have the only good page."""

@@ -94,6 +94,17 @@ _PLAINLY_SOUND = f"""
         ELSE coalesce((SELECT max(target) FROM ({{}}) AS links (target)), -1) < {_SIZE.format("relation")} END
 """
 """Those that are small, have no blank page, and have no link beyond their end."""
+LOST_OF_THE_CATALOGUE = f"""
+    SELECT relation, block
+    FROM (SELECT relation, indexes[1] AS source FROM ({_RELATIONS}) AS each (relation, catalogue, indexes)
+          WHERE catalogue AND indexes <> '{{}}' OFFSET 0) AS part,
+        generate_series(0, {_SIZE.format("source")}, {_BATCH}) AS first,
+        LATERAL (SELECT DISTINCT * FROM ({_TO_ROWS.replace("$1", "source").replace("$2", "first")}) AS links
+                 OFFSET 0) AS targets (block)
+    WHERE CASE WHEN block >= {_SIZE.format("relation")} THEN true
+        ELSE {_BLANK.format("relation", "block")} END
+"""
+"""The pages of its tables that PostgreSQL would take for new ones, although an index leads to them."""
 
 
 class _Part(NamedTuple):
@@ -127,14 +138,20 @@ class _Lost(Exception):
 
 
 async def damage(
-    node: str, disk: Disk, rest: Callable[[], float] = float, spare: SpareLog | None = None
+    node: str,
+    disk: Disk,
+    rest: Callable[[], float] = float,
+    spare: SpareLog | None = None,
+    *,
+    by_index: bool = True,
 ) -> str:
     """What is damaged, if anything. After each batch it rests for `rest()` times as long as that took.
 
     A table that is rebuilt meanwhile can look damaged, so it takes the same finding twice running.
+    Without `by_index`, PostgreSQL looks names up without the catalogue's indexes.
     """
     last = ""
-    while (found := await _look(node, disk, float if last else rest)) not in ("", last):
+    while (found := await _look(node, disk, float if last else rest, by_index=by_index)) not in ("", last):
         last = found
         if spare:
             await spare.mend()
@@ -143,7 +160,7 @@ async def damage(
 
 async def wrong_outcomes(source: str, disk: Disk, copy: Path, written: int) -> str:
     """What is wrong with the `pg_xact` that a copy or a rewind brought. Its source's log can tell."""
-    connection = await _connect(source, disk)
+    connection = await login(source, disk)
     try:
         return await outcomes.damage_in_copy(_Inspection(connection, copy, float)._ask, copy, written)
     finally:
@@ -152,7 +169,7 @@ async def wrong_outcomes(source: str, disk: Disk, copy: Path, written: int) -> s
 
 async def compare_outcomes(node: str, disk: Disk, others: list[outcomes.Seal]) -> str | None:
     """What other nodes' seals show to be wrong with this one's `pg_xact`. None if it cannot read its log."""
-    connection = await _connect(node, disk)
+    connection = await login(node, disk)
     try:
         ask = _Inspection(connection, disk.data, float)._ask
         if not await ask("SELECT FROM pg_catalog.pg_extension WHERE extname = 'pg_walinspect'"):
@@ -164,23 +181,28 @@ async def compare_outcomes(node: str, disk: Disk, others: list[outcomes.Seal]) -
         connection.terminate()
 
 
-async def _connect(node: str, disk: Disk) -> Connection:
+async def login(node: str, disk: Disk, *, by_index: bool = True) -> Connection:
     host, port = address.split(node)
-    login = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}
-    return await connect(host=host, port=port, ssl=tls(disk.identity), **login)
+    user = {"user": "postgres", "password": "", "database": "enbanc", "direct_tls": False}
+    settings = f"postgresql://?ignore_system_indexes={not by_index}"
+    return await connect(dsn=settings, host=host, port=port, ssl=tls(disk.identity), **user)
 
 
-async def _look(node: str, disk: Disk, rest: Callable[[], float]) -> str:
+def shows_damage(error: asyncpg.PostgresError) -> bool:
+    return str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM)
+
+
+async def _look(node: str, disk: Disk, rest: Callable[[], float], *, by_index: bool) -> str:
     connection = None
     try:
-        connection = await _connect(node, disk)
+        connection = await login(node, disk, by_index=by_index)
         await _Inspection(connection, disk.data, rest).run()
     except _Lost as lost:
         return lost.finding
     except outcomes.Unreadable as error:
         return str(error)
     except asyncpg.PostgresError as error:
-        if str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM):
+        if shows_damage(error):
             return str(error)
         raise
     finally:

@@ -12,6 +12,8 @@ SHARED = {"max_connections": 400, "max_wal_senders": 10, "max_replication_slots"
 """Patroni insists on setting these. A standby needs the first two at least as high as its primary."""
 SCOPE = "store"
 """Patroni's name for the store."""
+GUARDED = "enbanc.guarded"
+"""While it is on, a change of the schema first checks the catalogue's pages."""
 
 Duty = Literal["primary", "standby", "slow standby"]
 _Values = Mapping[str, object]
@@ -64,6 +66,7 @@ class Settings:
             "listen_addresses": bind,
             "port": address.split(config.node)[1],
             "cluster_name": SCOPE,
+            GUARDED: "on" if config.check_pages else "off",
             "restart_after_crash": "off",  # it would take a bad block for the log's end, and write on
             "max_slot_wal_keep_size": SHARED["wal_keep_size"],
             "wal_log_hints": "on",

@@ -1,0 +1,49 @@
+"""A page of PostgreSQL's own catalogue goes blank on the primary, which uses it before its next check."""
+
+import contextlib
+
+import pytest
+
+from enbanc.store import open_store
+from enbanc.store.postgres.servers import LOST
+from tests.replica.test_blank_outcomes import administrator, condemned_since
+from tests.replica.test_pages import PAGE, evict, overwritten
+from tests.replica.trio import Trio
+
+_COUNT = "SELECT count(*) FROM pg_trigger WHERE tgrelid > 0"
+_BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off"
+_TRIGGER = "BEFORE UPDATE ON added FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()"
+_TRIGGERS = "".join(f"CREATE TRIGGER added_{n} {_TRIGGER};" for n in range(200))
+USES = {"read": _COUNT, "write": f"CREATE TEMP TABLE added (n int); {_TRIGGERS} DROP TABLE added"}
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("use", USES)
+async def test_the_next_primary_has_every_row_of_a_blank_page_that_was_used(trio: Trio, use: str) -> None:
+    await trio.healthy()
+    await (await open_store(trio.address)).close()
+    await trio.archived()
+    primary, *others = await trio.healthy()
+    since = [len(trio.log(index)) for index in range(3)]
+    with contextlib.ExitStack() as stack:
+        stack.callback((admin := await administrator(trio, primary)).terminate)
+        for statement in "VACUUM FREEZE pg_trigger", _BY_INDEX:
+            await admin.execute(statement)
+        before = await admin.fetchval(_COUNT)
+        file = await admin.fetchval("SELECT pg_relation_filepath('pg_trigger')")
+        await admin.execute("CHECKPOINT")
+        with contextlib.suppress(*LOST):  # The check may come first, and a write may be refused.
+            while any(await admin.fetchval("SELECT get_raw_page('pg_trigger', 0)")):
+                overwritten(0, bytes(PAGE))(trio.folder(primary) / "postgres" / file)
+                await evict(trio, primary)
+            await admin.execute(USES[use])
+        with contextlib.suppress(*LOST):
+            await admin.execute("SELECT pg_logical_emit_message(true, '', '')")
+    trio.kill(primary)
+    await trio.wait_for(lambda roles: "primary" in roles)
+    trio.start(primary)
+    with contextlib.ExitStack() as stack:
+        stack.callback((admin := await administrator(trio, (await trio.healthy())[0])).terminate)
+        await admin.execute(_BY_INDEX)
+        assert await admin.fetchval(_COUNT) == before
+    assert set(others).isdisjoint(condemned_since(trio, since))
