@@ -78,6 +78,33 @@ async def test_a_primary_that_crashes_over_a_bad_block_gives_way_to_the_whole_lo
         await trio.healthy()
 
 
+async def test_a_crash_of_the_primarys_postgres_only_pauses_a_store_with_a_dead_node(trio: Trio) -> None:
+    await trio.healthy()
+    async with loaded(trio.address) as load:
+        primary, _, dead = await trio.healthy()
+        trio.kill(dead)
+        await until(lambda: trio.log(primary).rpartition("witnesses=")[2].startswith("1"))
+        await load.advance()
+        last = (await status(trio, primary)).vote
+        trio.program(primary, "walwriter").kill()
+        await next_vote(trio, primary, last)
+        await load.advance()
+        trio.start(dead)
+        await trio.healthy()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-68: a bad last block would look the same")
+async def test_a_standby_whose_postgres_crashed_as_the_primary_died_helps_to_elect(tmp_path: Path) -> None:
+    with Trio(tmp_path) as trio:
+        primary, crashed, _ = await trio.healthy()
+        await trio.stop_intake(crashed)
+        trio.signal(primary, signal.SIGSTOP)
+        last = (await status(trio, crashed)).vote
+        trio.program(crashed, "walreceiver").kill()
+        assert (await next_vote(trio, crashed, last)).proven
+        await trio.wait_for(lambda roles: "primary" in roles)
+
+
 async def test_a_standby_does_not_vote_with_log_that_it_cannot_replay(trio: Trio) -> None:
     await trio.healthy()
     async with loaded(trio.address) as load:

@@ -333,6 +333,7 @@ class Member:
             while True:
                 distrusts, reading = self._distrusts, await probe.read()
                 self.reading = reading if distrusts == self._distrusts else None
+                self.witnesses.note(self.reading)
                 if self.reading and (self.reading.primary or self.reading.streaming):
                     self._disk.flushed = self.reading.flushed
                 if self.reading and self._role() == "standby":
@@ -566,10 +567,17 @@ class Member:
             if self.members.quorum(proven) and self._yields_to(proven):
                 return  # those can decide, and this node's log, perhaps the longest, would win
             await self._vote_with_log(recess, probe)
+        elif not self._vote.proven and self._is_covered(self._vote):
+            self._vote = replace(self._vote, proven=True)
+            log.info("the vote is proven, since it has all that its witnesses have")
         elif election.rival_databases(recess, self._ballots(), self.members):
             await self._implore(RIVALS)
         elif self.verification.lacking and time.monotonic() - self._term_began_at > _COMPARING_S:
             await self._implore(fitness.unverified(self.index))
+
+    def _is_covered(self, vote: Vote) -> bool:
+        cover = self.witnesses.cover
+        return bool(cover and cover.proves(vote, self._peers.current().values()))
 
     async def _vote_with_log(self, recess: Term, probe: Probe) -> None:
         """A vote names the log that a fresh recovery would replay, since a promotion begins there."""

@@ -49,7 +49,8 @@ _QUESTION = f"""
                 WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'),
         ARRAY(SELECT DISTINCT role FROM callers),
         ARRAY(SELECT DISTINCT role FROM callers WHERE standby AND stays),
-        EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')
+        EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
+        ARRAY(SELECT application_name FROM pg_stat_replication)
     FROM pg_is_in_recovery() AS standby
 """
 
@@ -69,6 +70,8 @@ class Reading(NamedTuple):
     seekers: list[str]
     streaming: bool
     """Whether it is taking the log from a primary."""
+    followers: list[str]
+    """The names of the standbys that are connected to it."""
 
     @property
     def position(self) -> Position:
