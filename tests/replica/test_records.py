@@ -2,11 +2,13 @@
 
 import struct
 from pathlib import Path
+from unittest.mock import MagicMock
 
 import pytest
 
 from enbanc.replica.election.records import PAGE, SEGMENT
 from enbanc.replica.election.timelines import Timelines, file_name
+from enbanc.replica.postgres import spare
 
 START, END = SEGMENT + 4096, SEGMENT + 3 * PAGE
 
@@ -36,3 +38,23 @@ def test_a_whole_record_or_a_bad_block_is_no_torn_record(
     tmp_path: Path, length: int, zeroed: int | None
 ) -> None:
     assert not log_with(tmp_path, length, zeroed).accounts_for(START, END)
+
+
+@pytest.mark.parametrize("cleared", [False, True])
+async def test_a_spare_copy_that_is_cleared_during_a_mend_is_not_put_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, cleared: bool
+) -> None:
+    file, copy = (tmp_path / folder / file_name(1, START) for folder in ("postgres/pg_wal", spare.FOLDER))
+    for path, content in (file, bytes(SEGMENT)), (copy, b"sound"):
+        path.parent.mkdir(parents=True)
+        path.write_bytes(content)
+    log = spare.SpareLog(tmp_path / "postgres", tmp_path / "postgres", MagicMock(), MagicMock())
+
+    async def flaw(_: object, judged: Path, *__: int) -> str:
+        if cleared:
+            log.clear()
+        return "a bad block" * (judged == file)
+
+    monkeypatch.setattr(spare, "flaw", flaw)
+    await log.mend()
+    assert file.read_bytes().startswith(b"sound") != cleared

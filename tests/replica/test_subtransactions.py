@@ -101,7 +101,10 @@ async def test_a_database_opens_though_savepoints_have_outlasted_its_log(tmp_pat
 
 
 @pytest.mark.heavy
-async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log(trio: Trio) -> None:
+@pytest.mark.parametrize("name", ["other", "enbanc"])
+async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log(
+    trio: Trio, name: str
+) -> None:
     """It begins again at once. The log must get a list of transactions from which a node could open."""
     primary, *_ = await trio.healthy()
     since, begun = len(trio.log(primary)), asyncio.Event()
@@ -111,7 +114,7 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
             with contextlib.suppress(*LOST), contextlib.ExitStack() as stack:
                 stack.callback((outsider := await administrator(trio, primary)).terminate)
                 steps = "; SAVEPOINT step; INSERT INTO public.steps VALUES (1)" * 70
-                await outsider.execute(f"SET application_name = other; BEGIN{steps}")
+                await outsider.execute(f"SET application_name = {name}; BEGIN{steps}")
                 begun.set()
                 await outsider.execute("SELECT pg_sleep(3600)")
 
@@ -125,9 +128,11 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
 
     with contextlib.ExitStack() as stack:
         stack.callback((admin := await administrator(trio, primary)).terminate)
-        await admin.execute("CREATE TABLE public.steps (n int)")
+        await admin.execute("CREATE TABLE IF NOT EXISTS public.steps (n int)")
         stack.callback((task := asyncio.create_task(persist())).cancel)
         await begun.wait()
+        if name == "enbanc":
+            await admin.execute("CHECKPOINT")  # as every 30 s
         await admin.execute("SELECT pg_switch_wal(), txid_current()")
         first = await admin.fetchval("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
         for _ in range(64):
@@ -139,7 +144,7 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
         found = await asyncio.to_thread(lists)
         task.cancel()
         await admin.execute(
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'other'"
+            "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 'public.steps'::regclass"
         )
     assert any("subxid ov" not in each for each in found)
 

@@ -115,7 +115,7 @@ class Keeper:
             if (reading := self._member.reading) and reading.primary and reading.lsn >= due:
                 due = reading.lsn + _SAVEPOINTS_LOG
                 with contextlib.closing(Probe(self._config.node, self._disk, _MUTE_S)) as probe:
-                    before, seen = seen, await probe.has_outsiders()
+                    before, seen = seen, await probe.may_have_savepoints()
                     if before and seen and await probe.end_lasting_savepoints():
                         log.warning(
                             "other programs' transactions were ended, since one had over 64 savepoints"

@@ -25,8 +25,12 @@ _MAKE_SLOT = """SELECT pg_create_physical_replication_slot($1) IS NULL
 _GARBLED = """SELECT EXISTS (SELECT FROM pg_file_settings
     WHERE error <> 'setting could not be applied'
     AND concat(sourcefile, error) LIKE '%postgresql.auto.conf%')"""
-_OUTSIDERS = """SELECT count({}) FROM pg_stat_activity
-    WHERE backend_type = 'client backend' AND backend_xid IS NOT NULL AND application_name <> 'enbanc'"""
+_WRITERS = """SELECT count({}) FROM pg_stat_activity
+    WHERE backend_type = 'client backend' AND backend_xid IS NOT NULL
+        AND (application_name <> 'enbanc' OR $1)"""
+"""Other programs' writing transactions, or else all."""
+_SPARING = 5
+"""For so many checkpoints, what calls itself enbanc is taken at its word."""
 _CHECKPOINTS, _CHECKPOINT_S = 20, 600.0
 _CALLERS = """
     SELECT substring(client_dn, '^/O=(coordinator|gateway)/') AS role,
@@ -177,31 +181,35 @@ class Probe:
 
     async def end_lasting_savepoints(self) -> bool:
         """Ends other programs' writing transactions until a checkpoint finds over 64 savepoints in none."""
-        ending = None
+        ending, everybody = None, asyncio.Event()
         with contextlib.suppress(*LOST, ProgramFailed), contextlib.ExitStack() as stack:
-            for _ in range(_CHECKPOINTS):
+            for tried in range(_CHECKPOINTS):
                 await glance(self._connection, "CHECKPOINT", _CHECKPOINT_S)
                 if not await self._disk.is_shut_out():
                     break
+                if tried == _SPARING:
+                    everybody.set()
                 if not ending:
-                    stack.callback((ending := asyncio.create_task(self._keep_ending_outsiders())).cancel)
+                    stack.callback((ending := asyncio.create_task(self._keep_ending(everybody))).cancel)
                 await asyncio.sleep(_REPLAY_RETRY_S)
         return bool(ending)
 
-    async def _keep_ending_outsiders(self) -> None:
+    async def _keep_ending(self, everybody: asyncio.Event) -> None:
         """One may begin again at once."""
         with contextlib.suppress(*LOST), contextlib.ExitStack() as stack:
             stack.callback((usher := await dial(self._node, self._disk.identity, "postgres")).terminate)
             while True:
-                await glance(usher, _OUTSIDERS.format("pg_terminate_backend(pid)"), _SETTING_S)
+                await glance(
+                    usher, _WRITERS.format("pg_terminate_backend(pid)"), _SETTING_S, everybody.is_set()
+                )
                 await asyncio.sleep(0.001)
 
-    async def has_outsiders(self) -> bool:
-        """Whether another program is amid a transaction that has written."""
-        with contextlib.suppress(*LOST):
-            return bool(
-                await self.read() and (await glance(self._connection, _OUTSIDERS.format("*"), _SETTING_S))[0]
-            )
+    async def may_have_savepoints(self) -> bool:
+        """Whether another program is amid a transaction that has written, or the last checkpoint met many."""
+        with contextlib.suppress(*LOST, ProgramFailed):
+            if await self.read():
+                (outsiders,) = await glance(self._connection, _WRITERS.format("*"), _SETTING_S, False)
+                return bool(outsiders) or await self._disk.is_shut_out()
         return False
 
     async def pad_log(self, size: int) -> None:

@@ -77,6 +77,8 @@ class SpareLog:
             able = len(found) == SEGMENT and found.endswith(kept[len(kept) - unharmed :], 0, len(kept))
             fault = able and await flaw(self._programs, file, 0, len(kept))
             if fault and not await flaw(self._programs, trial, 0, len(kept)):
+                if not (await asyncio.to_thread((self._folder / name).read_bytes)).startswith(kept):
+                    return  # It was cleared meanwhile, so the file may be another log's.
                 await asyncio.to_thread(_overwrite, file, kept)
                 self.mends += 1
                 log.warning("a file of log was mended from this node's spare copy", reason=fault)
