@@ -15,4 +15,5 @@ While a disk answers there under other members, nothing moves, and the status sa
 
 **Open.** If the original is stopped or cut off just then, the copy still counts, which `test_a_copy_of_a_silent_disk_does_not_help_to_move_the_store` shows. No rule can tell:
 the new nodes then read and hear exactly what they would after a proper move, in which `data_dir` is copied and the old machine is switched off.
-Waiting for every former disk would stop one copy but not two, and a store with a dead machine could not move. A record that has vanished still counts as deleted.
+Waiting for every former disk would stop one copy but not two, and a store with a dead machine could not move. Telling a copy by its files' inodes would miss a snapshot of a machine, and refuse the proper move too.
+Only the operator knows that the original will stay off, and the manual asks just that of her. A record that has vanished still counts as deleted.

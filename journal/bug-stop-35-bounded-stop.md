@@ -17,7 +17,11 @@ The primary now looks after each 64 MB of log. If other programs are amid writes
 
 The test is `test_another_programs_savepoints_are_ended_before_they_outlast_the_log`. This prevents the state and does not cure it, so `test_a_database_opens_though_savepoints_have_outlasted_its_log` still fails.
 
-**Cost.** Those programs lose their open transactions. One that calls itself `enbanc`, or a prepared transaction, is left alone, and this store allows none of the latter.
+A program that calls itself `enbanc` was spared. It is now noticed by the checkpoints that meet it, and after five more every writing transaction is ended. That is the test's second case.
+
+**Cost.** Those programs lose their open transactions, and in that last case enbanc repeats its own. Each look reads the log since the last checkpoint.
+
+**No cure was found.** A standby opens only at a complete list or a shutdown's checkpoint, and only a primary writes either. Recovering as a primary lengthens the log before the vote, which caused [LOSS-25](bug-loss-25-own-recovery.md).
 
 ## Cuts behind a relay (open)
 
