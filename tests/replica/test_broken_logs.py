@@ -96,7 +96,11 @@ async def test_a_crash_of_the_primarys_postgres_only_pauses_a_store_with_a_dead_
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-68: a bad last block would look the same")
 async def test_a_standby_whose_postgres_crashed_as_the_primary_died_helps_to_elect(tmp_path: Path) -> None:
     with Trio(tmp_path) as trio:
+        await trio.archived()
         primary, crashed, _ = await trio.healthy()
+        async with superuser(trio, primary) as admin:  # A log that fills its last file is known as whole.
+            await admin.execute("SELECT pg_logical_emit_message(true, '', '')")
+        await trio.shows(lambda statuses: all(each and each.position.lsn % SEGMENT for each in statuses))
         await trio.stop_intake(crashed)
         trio.signal(primary, signal.SIGSTOP)
         last = (await status(trio, crashed)).vote

@@ -10,13 +10,19 @@ from unittest.mock import AsyncMock, MagicMock
 import asyncpg
 import pytest
 
-from enbanc.replica.integrity import damage, pages
+from enbanc.replica.integrity import catalogue, damage, pages
 from enbanc.replica.integrity.inspector import Inspector
 
 
 def starting_member() -> Any:
     return SimpleNamespace(
-        damaged=False, reprieved=False, inspected=False, unchecked=False, reign="", duty=str
+        damaged=False,
+        reprieved=False,
+        inspected=False,
+        unchecked=False,
+        reign="",
+        has_claimed=False,
+        duty=str,
     )
 
 
@@ -120,3 +126,21 @@ async def test_what_is_found_on_a_full_disk_must_recur_once_it_has_room(
     with pytest.raises(EOFError):
         await Inspector(MagicMock(), MagicMock(), member).run(MagicMock(side_effect=EOFError))
     assert member.disk_takes_writes
+
+
+async def test_a_check_that_a_promotion_overtakes_is_repeated_with_mended_indexes(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    member, condemn = starting_member(), MagicMock()
+    member.reading, member.disk_takes_writes = SimpleNamespace(recovering=False), True
+
+    async def check(*_: object) -> str:
+        member.reign, member.unchecked, member.has_claimed = "term", True, True
+        return "the catalogue is missing 4 attributes"
+
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    monkeypatch.setattr(pages, "damage", check)
+    monkeypatch.setattr(catalogue, "mend", AsyncMock(side_effect=EOFError))
+    with pytest.raises(EOFError):
+        await Inspector(MagicMock(), MagicMock(), member).run(condemn)
+    condemn.assert_not_called()

@@ -138,8 +138,10 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
         for _ in range(64):
             if "transactions were ended" in trio.log(primary)[since:]:
                 break
-            end = await admin.fetchval("SELECT (pg_switch_wal() - '0/0')::bigint, txid_current()")
-            await reports(trio, primary, lambda status, end=end: status.position.lsn >= end)
+            with contextlib.suppress(*LOST):  # This may be ended too.
+                async with superuser(trio, primary) as writer:
+                    end = await writer.fetchval("SELECT (pg_switch_wal() - '0/0')::bigint, txid_current()")
+                await reports(trio, primary, lambda status, end=end: status.position.lsn >= end)
         await trio.logged(primary, "transactions were ended", since)
         found = await asyncio.to_thread(lists)
         task.cancel()

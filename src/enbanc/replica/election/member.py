@@ -184,6 +184,12 @@ class Member:
         return self._won if self._leads() and self.reading and self.reading.primary else ""
 
     @property
+    def has_claimed(self) -> bool:
+        """Whether it is primary, or may have become so since it last looked."""
+        won = self.term and self._won.startswith(self.term.id)
+        return bool(self.reign or (won and time.monotonic() < self._promoting_until))
+
+    @property
     def unchecked(self) -> bool:
         return self.reign not in ("", self.inspected_in)
 

@@ -93,6 +93,8 @@ class Inspector:
                 continue
             if not (whole or found):
                 continue
+            if found and not reign and member.has_claimed:  # It may have met indexes that it has yet to mend.
+                continue
             self.undecided = bool(found) and reading.recovering
             member.inspected, member.inspected_in = not found, "" if found else reign
             if self.undecided:
