@@ -385,7 +385,7 @@ The README's known issues say which are still open.
 - [LOSS-54: a damaged history of timelines spoiled an archive unseen](bug-loss-54-rotten-history.md)
 - [LOSS-55: two timelines had one number and one fork](bug-loss-55-twin-timelines.md)
 - [LOSS-56: old disks that the off-site archive had stopped took writes after a failover](bug-loss-56-stopped-store-resumes.md)
-- [LOSS-57: lost rows of PostgreSQL's catalogue do not come back (open)](bug-loss-57-reused-catalogue-page.md)
+- [LOSS-57: a blank page of the primary's catalogue took every node's rows (partly open)](bug-loss-57-reused-catalogue-page.md)
 - [LOSS-48: a backup dropped the sound text of a session whose row was lost](bug-loss-48-text-of-lost-row.md)
 - [LOSS-49: a bad block of log was archived, and the status stayed clean](bug-loss-49-bad-block-archived.md)
 - [LOSS-50: the upgrade condemned a sound file that ends in NULs](bug-loss-50-upgrade-condemns-nuls.md)
@@ -491,7 +491,7 @@ The README's known issues say which are still open.
 - [STOP-34: the store never formed with Debian's /etc/hosts, or with a proxy set](bug-stop-34-hosts-and-proxy.md)
 - [A frozen store node died with no line in its log (not traced)](bug-stop-new-store-node-dies-silently.md)
 - [STOP-35: a store node outlived SIGTERM (partly open)](bug-stop-35-bounded-stop.md)
-- [STOP-68: a crash beside a dead node stops the store (open)](bug-stop-68-crash-beside-a-dead-node.md)
+- [STOP-68: a crash beside a dead node stops the store (partly open)](bug-stop-68-crash-beside-a-dead-node.md)
 - [STOP-72: a program that retried its savepoints at once still kept the store down](bug-stop-72-retried-savepoints.md)
 - [STOP-36: one bad row stopped everybody](bug-stop-36-one-bad-row.md)
 - [STOP-37: back ends that passed the check failed in a worker](bug-stop-37-checked-back-ends.md)
@@ -549,8 +549,8 @@ The README's known issues say which are still open.
 - [OTHER-42: a probe runs beside a text that exceeds the budget](bug-other-42-probe-beside-a-long-text.md)
 - [OTHER-43: a restore from a partial backup did not say what it lacked](bug-other-43-silent-partial-restore.md)
 - [OTHER-44: the status missed one expiring certificate, and warned of a renewed one](bug-other-44-certificates.md)
-- [LOSS-58: a flipped bit in one node's history of timelines ends every archive](bug-loss-58-rotten-history.md)
-- [STOP-75: a flipped bit in one node's mark of a timeline stops the store](bug-stop-75-rotten-mark.md)
+- [LOSS-58: a flipped bit in one node's history of timelines ended every archive](bug-loss-58-rotten-history.md)
+- [STOP-75: a flipped bit in one node's mark of a timeline stopped the store](bug-stop-75-rotten-mark.md)
 - [STOP-73: a lawyer's second contract got no turn while her first wrote](bug-stop-73-second-contract.md)
 - [STOP-74: bulk work that awaited room held all of bulk work's places](bug-stop-74-bulk-places.md)
 - [STOP-76: a bulk contract starved behind later, shorter bulk work](bug-stop-76-bulk-contract.md)
@@ -572,3 +572,6 @@ The README's known issues say which are still open.
 - [LEAK-66: a line whose Hide was erased or mistyped barred nothing](bug-leak-66-erased-hides.md)
 - [WRONG-77: a failing bucket was reported as an archive that lacks the moment](bug-wrong-77-unread-log.md)
 - [STOP-82: a restore from a running node's folder was refused as damaged](bug-stop-82-running-node.md)
+- [LOSS-60: a disk that was copied without its files' times forgot what it had confirmed](bug-loss-60-copied-disk-forgets.md)
+- [LOSS-61: a damaged off-site history let old disks take writes again](bug-loss-61-garbled-history-vouches.md)
+- [STOP-78: a flipped bit in one node's record of members kept the store down](bug-stop-78-flipped-members.md)
