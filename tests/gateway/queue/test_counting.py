@@ -141,3 +141,12 @@ def test_a_cluster_that_always_commits_seconds_apart_is_measured() -> None:
     model.step_s = 3
     model.run(30)
     assert model.gate.outlook().speed == pytest.approx(2)
+
+
+@pytest.mark.parametrize("length", [1, 8])
+def test_very_short_sessions_keep_no_later_crowd_out(length: int) -> None:
+    model = Model(idle_s=0.02, session_s=0)
+    for _ in range(24):
+        model.submit(prompt=5, length=length)
+        model.run(1)
+    assert all(model.submit().row.owner for _ in range(30))

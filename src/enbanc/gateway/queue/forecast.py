@@ -28,7 +28,7 @@ _FIRST_SESSIONS, _WRITTEN_COST = 750, 5
 _FIRST_SERVERS = 4
 """Where every firm has more servers, it is taken to bear more in proportion."""
 _USUAL_LENGTH, _USUAL_SESSIONS = 400, 10
-"""What is assumed of sessions' lengths, until so many have lately ended."""
+"""What is assumed of sessions' lengths, and how many measured ones that is worth."""
 
 
 class Reader(NamedTuple):
@@ -91,8 +91,12 @@ class Forecast:
     @property
     def length(self) -> float:
         """The tokens that a session writes before it ends or is cancelled. Its `max_tokens` says little."""
-        assumed = max(_USUAL_SESSIONS - self._ended, 0)
-        return (self._written + assumed * _USUAL_LENGTH) / (self._ended + assumed)
+        return (self._written + _USUAL_SESSIONS * _USUAL_LENGTH) / (self._ended + _USUAL_SESSIONS)
+
+    @property
+    def seen_length(self) -> float:
+        """The same with nothing assumed, once enough have ended. It can be 0, so admission does not use it."""
+        return self._written / self._ended if self._ended >= _USUAL_SESSIONS else self.length
 
     def reading(self, unread: float) -> float:
         """The share of its time that the slowest firm gives to reading, with so many tokens still to read."""

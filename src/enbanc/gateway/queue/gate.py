@@ -485,7 +485,8 @@ class Gate:
         if position.bulk:
             return position
         line, forecast = self._lawyers.line, self._forecast
-        left = max(1 - self._overtaking.share(line, turn, position.wait_s / position.place), 1e-9)
+        place_s = position.wait_s / position.place * forecast.seen_length / forecast.length
+        left = max(1 - self._overtaking.share(line, turn, place_s), 1e-9)
         worst_s = max(position.wait_s, line.rounds(turn) * forecast.length / (forecast.speed or math.inf))
         is_guess = left < _LITTLE_TAKEN and self.queue_age_s < _STALL_S
         wait_s = min(position.wait_s / left, worst_s)
