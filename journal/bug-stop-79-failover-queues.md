@@ -10,6 +10,6 @@ A failover's 3 s was then taken for the cluster's speed, and was by itself long 
 **Fix.** Gaps of over 1 s measure nothing until they add up to 5 s, and are forgotten after 10 s without one. That also covers a pause in which the store can still be read.
 
 **Tests.** `test_a_failover_queues_nobody_on_a_cluster_that_has_room` and `test_a_cluster_that_always_commits_seconds_apart_is_measured`.
-With two firms, 60 sessions and steady arrivals, a killed primary queued 8 sessions in one run of two before the fix, and none in two runs after it.
+With two firms, 60 sessions and steady arrivals, a killed primary queued 8 sessions in one run of two before the fix, and none in two runs after it. Under `peak`, three runs queued none.
 
 **Cost.** A cluster that suddenly commits only every few seconds is believed 5 s later.

@@ -6,11 +6,11 @@
 
 **Cause.** A free place goes first by firm, but only users with fewer sessions were expected to pass. And 400 tokens a session stayed in the mean length with the weight of ten sessions, so on a small cluster the others seemed to take every place.
 
-**Fix.** Other firms pass by their firm's count, and colleagues by their own. Their share is the larger of the places that they hold and what their arrivals will take. The assumed length goes once ten sessions have lately ended.
+**Fix.** Other firms pass by their firm's count, and colleagues by their own. Their share is the larger of the places that they hold and what their arrivals will take. That goes by measured lengths alone, once ten sessions have lately ended.
 
-**Test.** `test_a_busy_firms_lawyers_are_told_of_the_other_firms_that_will_pass_them`, for 1, 6 and 60 users. In the tester's script both cases are now told about 110 s and wait 75 s.
+**Test.** `test_a_busy_firms_lawyers_are_told_of_the_other_firms_that_will_pass_them`, for 1, 6 and 60 users. In the tester's script, on a crowded machine, the two cases are now told 1.5 and 2.1 times their wait.
 In the gate's model, from 0.8 to 2.2 times its capacity, nine real waits in ten are 0.6 to 1.8 times what was told.
 
-**What failed.** Counting arrivals by the turn that each had then took six colleagues' one burst for a lasting rate, and told 194 s for 59.
+**What failed.** Counting arrivals by the turn that each had then took six colleagues' one burst for a lasting rate, and told 194 s for 59. Dropping the assumed length everywhere caused [STOP-83](bug-stop-83-no-length.md).
 
 **Cost.** A waiter's position takes about 40 µs to find, where it took 10.

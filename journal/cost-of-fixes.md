@@ -31,5 +31,6 @@ Those under way are protected as before, and a full cluster writes about 4% less
 | --- | --- | --- | --- | --- | --- |
 | 988ffa1c | 14.78\*, 18.81, 18.79 | 17.83\*, 21.46, 21.79 | 3.73, 3.29, 3.36 s | 3.38, 2.76, 2.70 s | 0, 0, 0 |
 | eef3d79d | 16.45, 17.14, 16.02 | 19.25, 20.33, 20.27 | 3.08, 3.43, 3.57 s | 2.91, 2.97, 3.16 s | 84, 96, 103 |
+| 6a03cde2 | 14.12\*, 16.73, 16.35 | 16.73\*, 19.69, 19.30 | 4.02, 3.37, 3.77 s | 2.64, 2.36, 1.69 s | 0, 0, 0 |
 
-By the logs, the killed node was the primary in every run. No compared session differed from the reference. The queue was [STOP-79](bug-stop-79-failover-queues.md).
+By the logs, the killed node was the primary in the first six runs. The last row ran alone on another such machine, with `--compare 3`, so its speeds are no comparison. No compared session differed from the reference. The queue was [STOP-79](bug-stop-79-failover-queues.md).

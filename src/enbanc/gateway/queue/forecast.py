@@ -95,7 +95,7 @@ class Forecast:
 
     @property
     def seen_length(self) -> float:
-        """The same with nothing assumed, once enough have ended. It can be 0, so admission does not use it."""
+        """The same with nothing assumed, once enough have ended. It can be 0, so it limits nothing."""
         return self._written / self._ended if self._ended >= _USUAL_SESSIONS else self.length
 
     def reading(self, unread: float) -> float:
