@@ -192,6 +192,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 |
 | [blank-page-trials](blank-page-trials.md) | Trying to break the inventory and the archive |
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins |
+| [returning-server](returning-server.md) | Looking for the untraced pauses after a server returns |
 | [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it |
 | [starved-ci](starved-ci.md) | Why four tests failed on a starved machine |
 | [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms |
