@@ -11,7 +11,7 @@ The same holds if the step or the first draft has a matter, or if the first draf
 An origin is a digest of the first draft's words. So alternatives share one, which they did not before: a Hide in the continuation of one missed the others. A continuation that 0.4.0 saved is followed up its parents.
 "Try another seed" now names its draft as a source even if that has a matter.
 
-**Tests.** `test_a_later_hide_binds_across_any_step`, and the four after it in `tests/gateway/masking/test_lines.py`. One plays random histories against the rule.
+**Tests.** `test_a_later_hide_binds_across_any_step`, and the four after it in `tests/gateway/masking/test_lines.py`. One plays random histories against the rule. The model in `test_choice_orders.py` forbade a Hide from another line, and now demands those of kin.
 
 **Considered.** Every Hide with no matter could bind all her continuations. That is shorter, but one Hide would mask her unrelated chats, and 10,000 would refuse them all for good.
 

@@ -9,5 +9,3 @@
 **Fix.** Sentences are compared without their numbering. Only one that is repeated with its number confirms a change.
 
 **Test.** `test_an_items_number_does_not_disguise_a_move`.
-
-**Left.** The finder noted that the words after "p.a." count as a sentence which can confirm a change. That was not tried.

@@ -433,6 +433,7 @@ The README's known issues say which are still open.
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-71: a stopped revision doubled or dropped a sentence that moved within another](bug-wrong-71-moved-within-another.md)
 - [WRONG-74: an item's number disguised a move in a stopped revision](bug-wrong-74-numbered-items.md)
+- [WRONG-82: the words after an abbreviation confirmed a change](bug-wrong-82-abbreviations.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)
@@ -482,6 +483,8 @@ The README's known issues say which are still open.
 - [LEAK-67: a restore lost a later Hide with no matter, and did not tell her](bug-leak-67-lost-family.md)
 - [LEAK-68: a hidden term went out where HTML or a link escaped it](bug-leak-68-escapes.md)
 - [LEAK-70: a blank page dropped a Hide that was made in a sibling](bug-leak-70-lost-kin.md)
+- [LEAK-72: Hides missed their kin in drafts that 0.4.0 saved](bug-leak-72-old-kin.md)
+- [LEAK-73: two blank pages dropped a sibling's Hide](bug-leak-73-unread-kin.md)
 - [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)

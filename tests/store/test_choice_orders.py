@@ -21,6 +21,7 @@ from enbanc.gateway.masking.detector import Detector
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import StoreError, Unavailable
 from enbanc.store.backup import backups
+from enbanc.store.tables.families import is_origin
 from enbanc.store.tables.forgotten import Forgotten
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig
@@ -54,6 +55,10 @@ class Model:
     hides: list[Hide] = field(default_factory=list)
     places: dict[str, list[str]] = field(default_factory=dict)
     """Each session's matter or family, and those that it descends from."""
+    continuations: set[str] = field(default_factory=set)
+    """All first drafts have the same words, so the families of all these are kin."""
+    unfiled: set[str] = field(default_factory=set)
+    """The sessions with no matter."""
     adoptions: int = 0
     """How often a matter has inherited a Hide. One in a new spelling is a new Hide there."""
     restores: int = 0
@@ -63,10 +68,15 @@ class Model:
 
         A release may found a family, as the number of `scopes` shows. In one that it joins, it frees nothing.
         """
-        theirs, matter = self.places.get(request.body["parent"], []), request.body["matter"].lower()
-        may_join = [] if request.release and scopes > len(theirs) else theirs[:1]
-        own = matter or next((each for each in may_join if each.startswith("family")), f"family {session}")
-        places = list(dict.fromkeys([own, *theirs]))
+        parent, matter = request.body["parent"], request.body["matter"].lower()
+        theirs, family = self.places.get(parent, []), None
+        if parent in self.unfiled:
+            family = next((each for each in theirs[:1] if each.startswith("family")), f"family of {parent}")
+        founds = request.release and (scopes > len(theirs) or family not in theirs)
+        own = matter or (family if family and not founds else f"family {session}")
+        line = list(dict.fromkeys([own, *theirs]))
+        kin = {x for each in self.continuations for x in self.places[each] if x.startswith("family")}
+        places = [*line, *sorted(kin.difference(line) if parent else ())]
         for hide in request.seen if request.restores == self.restores else ():
             if hide.term in request.release and hide.place in places and (matter or own not in theirs):
                 hide.releases_in.add(own)
@@ -74,7 +84,7 @@ class Model:
         standing = [
             each
             for each in self.hides
-            if each.place in places and not each.releases_in & {*places[: places.index(each.place) + 1]}
+            if each.place in places and not each.releases_in & {*line[: places.index(each.place) + 1]}
         ]
         must_hide = {each.term for each in standing}
         assert not clear & must_hide, "a Hide was taken back unseen"
@@ -87,11 +97,14 @@ class Model:
             self.adoptions += any(each.place != own for each in standing)
             kept = {each.term for each in standing if each.place == own}
             self.hides += [Hide(term, own) for term in set(SPELLINGS) - clear - kept]
-        is_stored = matter or own in theirs or request.hide or request.release
-        self.places[session] = places if is_stored else theirs
+        is_stored = matter or family or request.hide or request.release
+        self.places[session] = line if is_stored else theirs
+        self.continuations.update([session] * bool(parent))
+        self.unfiled.update([session] * (not matter))
 
     def delete(self, session: str) -> None:
         del self.places[session]
+        self.continuations.discard(session)
         left = {place for places in self.places.values() for place in places}
         self.hides = [each for each in self.hides if each.place in left]
         for each in self.hides:
@@ -148,7 +161,7 @@ async def play(rig: Rig, model: Model, pending: list[Request], draw: random.Rand
             await rig.store.sessions.cancel(session["id"])
             [scopes] = (await rig.store.scopes.of([session["id"]])).values()
             clear = set(SPELLINGS) & set(session["masking"]["prompt"].split())
-            model.land(request, session["id"], clear, len(scopes))
+            model.land(request, session["id"], clear, sum(not is_origin(each) for each in scopes))
             stored = await rig.store.database.read("SELECT id FROM sessions")
             assert {each for (each,) in stored} == model.places.keys()
 

@@ -10,10 +10,13 @@ import pytest
 from enbanc.domain.session import NewSession
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
+from enbanc.store.tables.scopes import NEW, Change, Choice
+from enbanc.store.tables.sessions import Conditions
 from tests.gateway.batches.desk import CHAT, RESPONSES, line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.page.test_instructions import serve_chat
 from tests.gateway.rig import until
+from tests.store.harm import lose
 from tests.store.test_terms import is_all_erased
 
 NAME, ELK, HIDE = "Quillon Widgets Ltd", "The elk deal", {"hide": ["elk"]}
@@ -258,14 +261,46 @@ async def test_alternatives_share_the_hides_of_their_continuations(office: Offic
     assert "elk" not in await office.sent(ELK, parent=second)
 
 
-async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(office: Office) -> None:
+async def as_an_older_release(office: Office, parent: str, text: str, change: Change | None = None) -> str:
+    """Saves a continuation that has no origins."""
     sessions = office.rig.store.sessions
-    step = root = await office.user.create(ELK)
-    for text in "Second", "Third":
-        fields = {name: getattr(await sessions.get(root), name) for name in NewSession.__struct_fields__}
-        step = (await sessions.create(NewSession(**fields | {"parent": step, "prompt_text": text})))[0].id
-    await office.user.create(ELK, parent=step, mask=HIDE)
+    earlier = await sessions.get(parent)
+    fields = {name: getattr(earlier, name) for name in NewSession.__struct_fields__}
+    new = NewSession(**fields | {"parent": parent, "prompt_text": text})
+    return (await sessions.create(new, conditions=Conditions(change=change)))[0].id
+
+
+async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(office: Office) -> None:
+    step = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
+    one, other = [await as_an_older_release(office, step, text) for text in ("Third", "Another")]
+    await office.user.create(ELK, parent=one, mask=HIDE)
     assert "elk" not in await office.sent(ELK, parent=root)
+    for gone in root, step:
+        await office.delete(gone)
+        assert (
+            "elk"
+            not in (await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": other}))[
+                "prompt"
+            ]
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-72: the upgrade gives it no origin")
+async def test_a_hide_that_an_older_release_saved_binds_its_kin(office: Office) -> None:
+    root = await office.user.create(ELK)
+    await as_an_older_release(office, root, "Second", Change({"old": 0}, [Choice(("elk",), NEW)]))
+    assert "elk" not in await office.sent(ELK, parent=root, mask=True)
+
+
+async def test_a_siblings_hide_that_only_the_inventory_lists_refuses_the_request(
+    office: Office, tmp_path: Path
+) -> None:
+    store, root = office.rig.store, await office.user.create(NAME, mask=True)
+    branch = await office.user.create(NAME, parent=root, mask={"release": [NAME], **HIDE})
+    [family, *_] = (await store.scopes.of([branch]))[branch]
+    for table in "scopes", "session_scopes":
+        await lose(store, str(tmp_path / "store.db"), table, "scope = $1", family)
+    await office.user.call("POST", "/v1/sessions", 503, json={"prompt": ELK, "parent": root})
 
 
 async def test_a_hide_with_no_matter_withdraws_its_kin_that_wait_in_a_matter(office: Office) -> None:

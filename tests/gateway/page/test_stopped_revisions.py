@@ -164,6 +164,11 @@ async def test_a_stopped_revision_strikes_a_deleted_passage_once_it_is_finished(
         assert accepted_paragraphs(file)[-1] == clause
 
 
+def test_the_words_after_an_abbreviation_confirm_no_change() -> None:
+    hers = "The Tenant shall pay interest at 5% p.a. on all late sums."
+    assert hers in cut_off(f"{hers} {H}", hers.replace("Tenant", "Landlord") + " The Tenant").accepted()
+
+
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
     body = {"messages": msgspec.to_builtins(lay_out("revise", old, "Shorten it")), **more}
     session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]

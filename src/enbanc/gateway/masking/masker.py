@@ -163,6 +163,9 @@ class Masker:
         scopes, sources = {context.own, *context.further}, context.sources
         kin = await kin_of(self._store.database, context.user, sources.origins)
         read = await self._store.scopes.read(context.user, {*scopes, *kin}, scopes)
+        unread = kin.keys() - read.scopes.keys()  # They may have been deleted meanwhile.
+        if unread and unread & (await kin_of(self._store.database, context.user, sources.origins)).keys():
+            raise Damaged(f"choices of user {context.user} are missing")
         if not read.scopes.keys() >= set(sources.scopes):
             # If a source is still there after the read, its scopes must have been too.
             if len(await self._store.scopes.of(sources.sessions)) < len(sources.sessions):

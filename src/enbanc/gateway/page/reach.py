@@ -24,6 +24,7 @@ def _bounds(words: Sequence[str]) -> list[int]:
     bounds = [0]
     for end, (word, following) in enumerate(itertools.pairwise([*words, " "]), 1):
         is_stop = word.strip() in _ENDS and (following[0].isspace() or not word.isascii())
+        is_stop &= word.strip() != "." or not following.lstrip()[:1].islower()  # As in 5% p.a. on all sums.
         is_long = end - bounds[-1] >= _SHORTEST
         if (is_stop or "\n" in following) and (is_long or any(map(_WORD.search, words[bounds[-1] : end]))):
             bounds.append(end)

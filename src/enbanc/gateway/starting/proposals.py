@@ -31,7 +31,7 @@ from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
 from enbanc.store import Store, StoreError, User
 from enbanc.store.tables.deleters import Deleters, tag_of
-from enbanc.store.tables.families import is_origin, origin_of
+from enbanc.store.tables.families import is_origin, origin_at, origin_of
 from enbanc.store.tables.scopes import Change
 
 Finished = tuple[NewSession, Change | None]
@@ -43,6 +43,8 @@ _BEFORE_MASKING = 2
 _GIVE_UP_AFTER = 200_000
 """Tokens past the limit."""
 _EXPIRE_EVERY_S = 2.0
+_OLDEST = 20
+"""Of an old continuation's ancestors, so many become origins."""
 
 
 class Draft(NamedTuple):
@@ -153,10 +155,13 @@ class Drafts:
 
     async def _origins(self, session: Session) -> set[str]:
         """Of one that has none saved: a first draft, or a continuation from before schema 8."""
-        first = session
-        while first.parent and (parent := await self._store.sessions.get(first.parent, Detail.TEXT)):
+        first, ancestors = session, list[str]()
+        while first.parent:
+            ancestors.append(first.parent)
+            if not (parent := await self._store.sessions.get(first.parent, Detail.TEXT)):
+                break
             first = parent
-        return {origin_of(session), origin_of(first)}
+        return {origin_of(session), origin_of(first), *map(origin_at, ancestors[-_OLDEST:])}
 
     def _resolve(
         self, user: User, request: SessionRequest, entry: Entry, to_mask: bool

@@ -39,6 +39,11 @@ def origin_of(first: Session) -> str:
     return _ORIGIN + digest([turn.content for turn in first.messages] or [first.prompt_text])
 
 
+def origin_at(session: str) -> str:
+    """Links the drafts that an older release saved below this one, even once it is deleted."""
+    return _ORIGIN + digest(session)
+
+
 def is_origin(scope: str) -> bool:
     return scope.startswith(_ORIGIN)
 
