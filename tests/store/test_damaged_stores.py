@@ -7,14 +7,14 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
 
 from enbanc.store import Damaged, Store, StoreError, open_store
 from enbanc.store.backup import backups
-from enbanc.store.database import DropTrigger, closing
+from enbanc.store.database import DropTrigger, Reader, closing
 from enbanc.store.integrity import repair
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
@@ -326,6 +326,33 @@ async def test_a_precedent_that_is_lost_with_its_entry_is_missed(store: Store, a
     for table in "precedents", "inventory":
         await lose(store, address, table, "id = $1", name)
     assert await repair.check(address)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("address", ["own"], indirect=True)
+async def test_a_backup_that_a_migration_overtakes_lacks_nothing(
+    address: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """To a snapshot from before it, a table that PostgreSQL has rewritten is empty."""
+    real, opened = backups.snapshot, []
+
+    @contextlib.asynccontextmanager
+    async def overtaken(place: str | Path) -> AsyncIterator[Reader]:
+        async with real(place) as moment:
+            opened.append(place)
+            if opened.count(address) == 2:
+                await migrate(database)
+            yield moment
+
+    async with closing(connect(address)) as database:
+        await migrate(database, MIGRATIONS[:7])
+        await database.write("INSERT INTO documents (name, content) VALUES ('note', $1)", b"kept")
+        with monkeypatch.context() as patch:
+            patch.setattr(backups, "snapshot", overtaken)
+            await backups.back_up(address, tmp_path / "backup")
+    await backups.restore(tmp_path / "backup", new := str(tmp_path / "new.db"), removals=None)
+    async with await open_store(new) as restored:
+        assert await restored.registry.get("note") == b"kept"
 
 
 async def test_a_repair_puts_back_no_outdated_result(store: Store, address: str, tmp_path: Path) -> None:

@@ -177,3 +177,17 @@ async def test_only_the_sessions_that_wait_are_capped(desk: Desk, monkeypatch: p
         sessions = await desk.open_sessions()
         assert len(sessions) == expected
         await desk.own(sessions)
+
+
+async def test_a_result_file_that_has_lost_lines_with_their_entries_is_not_served(desk: Desk) -> None:
+    batch, database = await desk.run([line("a"), line("b")]), desk.rig.store.database
+    for table in "batch_results", "inventory":
+        await database.write(f"DELETE FROM {table} WHERE id = $1", f"{batch.id}00002")
+    await desk.user.call("GET", f"/v1/files/{batch.output_file_id}/content", 503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-52: it is the size that the file had")
+async def test_a_file_has_its_size_after_a_session_is_deleted(desk: Desk) -> None:
+    file = (await desk.run([line("a")])).output_file_id
+    await desk.user.call("DELETE", f"/v1/sessions/{(await desk.records(file))[0]['response']['body']['id']}")
+    assert (await desk.api.files.retrieve(file)).bytes == len(await desk.content(file))

@@ -174,11 +174,16 @@ async def _parts(gateway: Gateway, file: FileRecord) -> AsyncIterator[bytes]:
         async for pieces in store.files.pieces(file.id):
             for piece in pieces:
                 yield piece.content
-    elif batch := await store.batches.get(source[0]):
+        return
+    count = 0
+    if batch := await store.batches.get(source[0]):
         async for page in store.batches.results(batch.id):
             own = [result for result in page if bool(result.failure) == source[1]]
             async for _, line in results.render(gateway, batch, own):
+                count += 1
                 yield line
+    if count < file.requests and await store.files.get(file.id):
+        raise Damaged(f"{file.id} has lost lines, together with their entries in the inventory")
 
 
 async def _writer(request: web.Request) -> User:

@@ -202,12 +202,13 @@ async def _take(
     taken_at = time.time()
     async with _existing(address) as source:
         stamp = _in_use(await stamp_of(source), address)._replace(taken_at=taken_at)
-        if await version(source, MIGRATIONS) != len(migrations):
-            raise SnapshotLost("the store was upgraded during the backup")
+        await _require_version(source, len(migrations))
         if kind == FULL:
             damaged = await copying.copy_all(source, target, tables, progress)
         else:
             damaged = await copying.copy_record(source, target, tables)
+    if not sqlite_path(address):
+        await _require_unmigrated(address, len(migrations))
     registry = Registry(target)
     await registry.put(TAKEN_AT, str(taken_at).encode())
     await registry.put(COUNTS, msgspec.json.encode(stamp.counts))
@@ -215,6 +216,17 @@ async def _take(
         await registry.put(UNREAD, " ".join(sorted(damaged)).encode())
     await registry.put(CLOSED, kind)
     return stamp, damaged
+
+
+async def _require_version(database: Reader, expected: int) -> None:
+    if await version(database, MIGRATIONS) != expected:
+        raise SnapshotLost("the store was upgraded while it was being read")
+
+
+async def _require_unmigrated(address: str | Path, expected: int) -> None:
+    """After a copy. To an earlier snapshot, PostgreSQL shows a table that a migration rewrote as empty."""
+    async with _existing(address) as now:
+        await _require_version(now, expected)
 
 
 async def restore(
@@ -447,6 +459,8 @@ async def checked(address: str | Path) -> AsyncIterator[Source]:
     path = sqlite_path(address)
     sealed = bool(path and await _is_closed(path) and await asyncio.to_thread(seal.check, path))
     async with _existing(address) as database, migrated(database) as source:
+        if not path:
+            await _require_unmigrated(address, source.version)
         yield source._replace(sealed=sealed)
 
 
