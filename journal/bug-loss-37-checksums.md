@@ -17,9 +17,13 @@ A model that was testing 0.4.0 found it.
 **Ids, numbers and labels.** On SQLite these now share a checksum in each row of 22 tables. A write adds only its own difference to it, so it blesses no damage. Reads of sessions, users, keys and any checked value test it, as do retention, backups and the check, which also holds each index against its table. tests/store/test_flipped_fields.py has a sample. One run changed each such column that had a value. It showed two unchecked reads, and rows that stayed under a changed key, which were then fixed.
 An append takes 47 µs of the writer's time, where it took 24 (one run each, on a busy machine). The migration rewrites those tables once more.
 
+**PostgreSQL without checksums of pages** gets the same checksum of each row, from a BEFORE trigger. Any other server leaves that column NULL. `test_a_bit_that_flips_in_a_label_is_seen_on_any_postgres` flips bits in its files.
+The first try made things worse: beside such a trigger, every update makes all generated columns anew, so a changed date blessed a damaged precedent. On those servers triggers now make the values' checksums too.
+An append took 76 µs where it took 50 (medians of one run each, on a busy machine). `hash_record` needs PostgreSQL 14.
+
 **Still open.**
 
-- PostgreSQL relies on its checksums of pages, which your own server may lack. A generated column would bless the damage at the row's next update. A trigger was not tried.
+- On such a server, nothing holds an index against its table. `amcheck` would need an administrator. A store that is dumped from a server with checksums of pages into one without gets no triggers.
 - Timings, usage that is not yet summed, and the lists of expiries, undeletions and erasures have no checksum. Nor have a session's references to its Hides and chunks. A changed reference to Hides is named as a loss, which no repair mends.
 - A row that a read passes over for its changed column, such as a key that now seems expired, shows only in the next check.
 

@@ -12,4 +12,4 @@ Moving the archive together with a database that is "ahead" was rejected on pape
 
 **Tests.** tests/replica/test_twin_archive.py. No test shows the refusal to fetch.
 
-**Cost.** A survey reads the other nodes' histories. A history with a rotten digit looks like a rival's, so that archive is set aside too, and takes room until it expires.
+**Cost.** A survey reads each other node's newest history. A history with a rotten digit looks like a rival's, so that archive is set aside too, and takes room until it expires.

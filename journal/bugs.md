@@ -579,3 +579,7 @@ The README's known issues say which are still open.
 - [LOSS-60: a disk that was copied without its files' times forgot what it had confirmed](bug-loss-60-copied-disk-forgets.md)
 - [LOSS-61: a damaged off-site history let old disks take writes again](bug-loss-61-garbled-history-vouches.md)
 - [STOP-78: a flipped bit in one node's record of members kept the store down](bug-stop-78-flipped-members.md)
+- [LOSS-63: a backup that a migration overtook lacked whole tables](bug-loss-63-overtaken-backup.md)
+- [OTHER-52: a file's `bytes` outlasts a deletion](bug-other-52-stale-size.md)
+- [OTHER-53: a rotten old history made the primary's archive a rival](bug-other-53-silent-rival.md)
+- [OTHER-54: `enbanc batch` refused sound quoted rows](bug-other-54-quoted-commas.md)

@@ -109,6 +109,11 @@ def test_one_prompt_in_markdown_loses_what_its_reader_does_not_see(tmp_path: Pat
     assert generate._read(None, path) == "The Buyer shall pay"
 
 
+def test_a_quoted_prompt_may_look_like_its_row(tmp_path: Path) -> None:
+    text = "Subject to clause 1, Seller shall"
+    assert [each.text for each in read(tmp_path / "a.csv", f'id,prompt\n1,"{text}"\n')] == [text]
+
+
 def test_a_prompt_may_hold_a_whole_fenced_block(tmp_path: Path) -> None:
     text = "```\nRent: 100\n```"
     assert [each.text for each in read(tmp_path / "a.csv", f'prompt\n"{text}"\n')] == [text]

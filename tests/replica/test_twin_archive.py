@@ -3,9 +3,12 @@
 import shutil
 import signal
 from pathlib import Path
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
+from enbanc.replica.archive import mirror
+from enbanc.replica.archive.catalog import Catalog
 from enbanc.replica.archive.rivals import is_rival
 from enbanc.replica.election.timelines import History
 from enbanc.store import open_store
@@ -32,6 +35,17 @@ from tests.replica.trio import Trio, until
 )
 def test_an_archive_is_a_rival_if_a_restore_could_take_it_for_ours(archived: History, rival: bool) -> None:
     assert is_rival(archived, History(4, {1: 10, 2: 20}, {2: "a"})) == rival
+
+
+@pytest.mark.parametrize("rotten", [2, 4])
+async def test_another_nodes_archive_is_judged_by_its_newest_history(
+    monkeypatch: pytest.MonkeyPatch, rotten: int
+) -> None:
+    files = {"00000004.history": b"1\t0/A\t\n2\t0/14\t\n", "00000002.history": b"1\t0/A\t\n"}
+    files[f"{rotten:08}.history"] = files[f"{rotten:08}.history"].replace(b"0/A", b"0/B")
+    monkeypatch.setattr(mirror, "glance", AsyncMock(side_effect=lambda *x: [[*map(files.get, x[-1])]]))
+    source = mirror.Source(Mock(), Catalog([], {name: name for name in files}, {}), Mock(), MagicMock())
+    assert await source.is_rival(History(4, {1: 10, 2: 20})) == (rotten == 4)
 
 
 async def archive_note(trio: Trio, node: int, words: str) -> None:

@@ -306,17 +306,29 @@ async def test_a_restore_names_what_its_backup_lacks(store: Store, address: str,
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-37: it relies on checksums of pages")
-async def test_a_bit_that_flips_in_a_label_is_seen_on_any_postgres() -> None:
+async def test_a_bit_that_flips_in_a_label_is_seen_on_any_postgres(tmp_path: Path) -> None:
     with Server() as server:
         async with await open_store(server.address()) as store:
-            await store.accounts.add_user("Ann", "firm-00")
-        place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.users')").split()[-1]
+            user = await store.accounts.add_user("Ann", "firm-00")
+            key = await store.accounts.add_key(user.id)
+            await store.precedents.publish("Lease", "The Rent is 100")
+        await backups.back_up(server.address(), tmp_path / "backup")
+        flips = {"users": (b"firm-00", b"firm-01"), "precedents": (b"is 100", b"is 900")}
+        places = [server.sql("CHECKPOINT", f"SELECT pg_relation_filepath('enbanc.{x}')") for x in flips]
         server.crash()
-        file = server.root / "data" / place
-        file.write_bytes(file.read_bytes().replace(b"firm-00", b"firm-01"))
+        for place, flip in zip(places, flips.values(), strict=True):
+            file = server.root / "data" / place.split()[-1]
+            file.write_bytes(file.read_bytes().replace(*flip))
         server.start()
-        assert await repair.check(server.address())
+        async with await open_store(server.address()) as store:
+            with pytest.raises(Damaged):
+                await store.accounts.authenticate(key)
+            await store.database.write("UPDATE users SET name = 'Anne'")  # No write blesses the damage.
+            await store.database.write("UPDATE precedents SET created_at = 1")
+            assert {loss.kind for loss in await repair.check(server.address())} == set(flips)
+            assert (await repair.merge(server.address(), tmp_path / "backup")).missing == []
+            ann = await store.accounts.authenticate(key)
+            assert (ann.name, ann.firm) == ("Anne", "firm-00")
 
 
 @pytest.mark.parametrize("address", ["sqlite"], indirect=True)

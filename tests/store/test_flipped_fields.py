@@ -111,3 +111,12 @@ async def test_a_bit_that_flips_in_an_index_is_seen_and_mended(path: str) -> Non
     content[content.index(b"Nest", (page - 1) * 4096, page * 4096) + 3] ^= 1
     await asyncio.to_thread(Path(path).write_bytes, content)
     assert await repair.merge(path, None) == (1, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-37: that table has no checksum")
+async def test_a_bit_that_flips_in_the_list_of_expiries_is_seen(path: str) -> None:
+    async with await open_store(path) as store:
+        if not await store.sessions.delete_older(1):
+            pytest.fail("nothing has expired")
+    flip(path, "expiries", "id = substr(id, 2)")
+    assert await repair.check(path)

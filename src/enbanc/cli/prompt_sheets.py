@@ -109,7 +109,7 @@ def _cut_cell(header: Header, cells: list[str], source: str) -> str:
 
     Under a header that is itself so spaced, only the words after the prompt can show it.
     """
-    mark = header.delimiter
+    mark, source = header.delimiter, re.sub('"[^"]*"', '""', source)
     for column, cell, after in zip(header.columns, cells, cells[1:], strict=False):
         is_prose = cell and after and re.search(f"{re.escape(cell + mark)} +{re.escape(after[0])}", source)
         goes_on = not header.is_spaced or (column == "prompt" and (" " in after or after[:1].islower()))

@@ -152,6 +152,7 @@ def restore(
     typer.echo(f"Restored {done.sessions:,} sessions as of {when(done.taken_at)}.")
     if removals or (is_archive and at is None):
         typer.echo(f"Repeat any deletion, cancellation or revocation made after {when(done.removals_at)}.")
+        typer.echo("Repeat any later masking rule too.")
     else:
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo(

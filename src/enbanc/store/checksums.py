@@ -1,14 +1,14 @@
-"""A stored checksum beside every text and blob of content, and on SQLite one of the rest of its row.
+"""A stored checksum beside every text and blob of content, and one of the rest of its row.
 
 SQLite keeps the end of a long row on pages of its own, and reads a blank last one as zeros. PostgreSQL may
 piece a long value together from another's. The database makes a checksum whenever it writes the value. Every
 read goes through `checked`, and so does a write that builds on the old value, so no damage gets a new one.
 On SQLite the checksum is an ordinary column, so an INSERT must name its columns.
 
-PostgreSQL has checksums of whole pages, so the rest of a row needs none there.
+A PostgreSQL that has checksums of whole pages needs none of the rest of a row, and leaves that NULL.
 """
 
-from enbanc.store.database import on_sqlite
+from enbanc.store.database import on_postgres, on_sqlite
 
 CHECKED = {
     "sessions": ("request",),
@@ -64,25 +64,23 @@ def checksum_column(table: str, column: str) -> str:
 
 
 def row_sum(table: str, row: str) -> str:
-    """SQLite's SQL for what `row_checksum` should be. Its versions spell a float differently as text."""
-    values = (
-        f"{row}.{x} + 0.0" if x.endswith(("_at", "dropped")) else f"CAST({row}.{x} AS BLOB)"
-        for x in FIELDS[table].split()
-    )
-    return f"sum_of({', '.join(values)})"
+    """SQL for what `row_checksum` should be. SQLite's versions spell a float differently as text."""
+    fields = [f"{row}.{name}" for name in FIELDS[table].split()]
+    values = (f"{x} + 0.0" if x.endswith(("_at", "dropped")) else f"CAST({x} AS BLOB)" for x in fields)
+    hashed = f"hash_record(ROW({', '.join(fields)}))::bigint"
+    return on_sqlite(f"sum_of({', '.join(values)})") + on_postgres(hashed)
 
 
 def flawed(table: str, alias: str = "") -> str:
     """SQL for whether one of a row's `FIELDS` is not as it was written."""
     row = alias or table
-    return f"({on_sqlite(f'({row}.row_checksum <> {row_sum(table, row)}) IS TRUE OR')} FALSE)"
+    return f"({row}.row_checksum IS NOT NULL AND {row}.row_checksum <> {row_sum(table, row)})"
 
 
 def stray(table: str) -> str:
     """SQL for whether a row is one whose key has changed, and which is back under its right key."""
     twin = f"SELECT 1 FROM {table} AS twin WHERE twin.row_checksum = {table}.row_checksum"
-    is_back = f"AND EXISTS ({twin} AND NOT {flawed(table, 'twin')})"
-    return f"({flawed(table)} {on_sqlite(is_back)})"
+    return f"({flawed(table)} AND EXISTS ({twin} AND NOT {flawed(table, 'twin')}))"
 
 
 def unsound(table: str, *columns: str, alias: str = "") -> str:
@@ -108,4 +106,5 @@ def checked(table: str, column: str, alias: str = "") -> str:
 def summed_anew(table: str) -> str:
     """Ends the assignments of an UPDATE of a row that is known to be right."""
     made = [f", {checksum_column(table, x)} = {{checksum}}({x})" for x in CHECKED.get(table, ())]
-    return on_sqlite(f", row_checksum = {row_sum(table, table)}{''.join(made)}")
+    row = f"CASE WHEN row_checksum IS NOT NULL THEN {row_sum(table, table)} END"
+    return f", row_checksum = {row} {on_sqlite(''.join(made))}"

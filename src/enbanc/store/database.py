@@ -111,6 +111,11 @@ def on_sqlite(sql: str) -> str:
     return f"/*sqlite {sql} sqlite*/"
 
 
+def on_postgres(sql: str) -> str:
+    """A part of a statement that is only a comment to SQLite."""
+    return f"/*postgres {sql} postgres*/"
+
+
 def rechecked(condition: str) -> str:
     """SQL that tests the row itself, and not only its index. Every read or write by key needs it.
 

@@ -44,8 +44,11 @@ class Source:
         self._incoming = disk.run / "archive"
 
     async def is_rival(self, own: History) -> bool:
+        """By its newest history, which alone its node mends."""
         sql = f"SELECT array_agg(pg_read_binary_file({_THEIRS} || path)) FROM unnest($1::text[]) AS path"
-        [contents] = await glance(self._connection, sql, _ANSWER_S, paths := self.catalog.histories)
+        [contents] = await glance(
+            self._connection, sql, _ANSWER_S, paths := sorted(self.catalog.histories)[-1:]
+        )
         return has_rival(zip(paths, contents or (), strict=True), own)
 
     async def fetch_backup(self, backup: Backup) -> None:

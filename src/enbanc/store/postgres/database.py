@@ -121,7 +121,7 @@ class PostgresDatabase:
             try:
                 for each in statements:
                     if not isinstance(each, Statement):
-                        script.append(_definition(each).format(**_DIALECT))
+                        script.append(_translate(_definition(each), 0, ""))
                         continue
                     if script:
                         await connection.execute(";".join(script))
@@ -424,6 +424,7 @@ def _translate(sql: str, arguments: int, batch_columns: str) -> str:
     columns = [column.split() for column in batch_columns.format(**_DIALECT).split(",") if column]
     arrays = ", ".join(f"${n}::{kind}[]" for n, (_, kind) in enumerate(columns, arguments + 1))
     names = ", ".join(name for name, _ in columns)
+    sql = sql.replace("/*postgres", "").replace("postgres*/", "")
     return sql.format(batch=f"unnest({arrays}) AS batch ({names})", **_DIALECT)
 
 
