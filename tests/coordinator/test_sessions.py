@@ -16,7 +16,6 @@ from enbanc.domain.settings import Settings
 from enbanc.forest.work import Tagged, Work
 from enbanc.models.standins import standin_tokenizer
 from enbanc.store import Store, open_store
-from enbanc.store.tables.standing import ServerId
 from enbanc.wire.feed import SavedTokens
 from enbanc.wire.reuse import handle_of
 from tests.engine.rig import Rig
@@ -109,14 +108,12 @@ async def test_a_fenced_owner_tells_nobody_and_lets_go(desk: Desk) -> None:
 
 
 @pytest.mark.parametrize("batched", [False, True])
-@pytest.mark.parametrize(("server", "kept"), [(("b", 1), False), (("a", 1), True), (("c", 0), True)])
-async def test_unsaved_tokens_of_a_disputed_server_are_decided_again(
-    desk: Desk, server, kept, batched
-) -> None:
+@pytest.mark.parametrize(("firm", "kept"), [("b", False), ("a", False), ("c", True)])
+async def test_unsaved_tokens_of_a_firm_in_doubt_are_decided_again(desk: Desk, firm, kept, batched) -> None:
     await desk.start()
     desk.decide(0, 2, b"\0\1")
     appends = desk.sessions.appends() if batched else []
-    desk.sessions.distrust(ServerId(*server))
+    desk.sessions.distrust(firm)
     appends += desk.sessions.appends()
     assert desk.sessions.trusted(appends) == (appends if kept else [])
     await desk.adopt()

@@ -91,7 +91,7 @@ async def test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too
     await standings.settle(SERVER)
     await vetting.review()
     court.links.note_tenure(SERVER, Tenure(seated=(1,)), float("inf"))  # a late answer from the store
-    assert (court.panel.seats, distrusted) == ({}, [SERVER])
+    assert (court.panel.seats, set(distrusted)) == ({}, {"a"})
     assert not await is_seated(server)
 
 

@@ -1,17 +1,21 @@
 """What coordinators and a firm's servers tell each other of disputes."""
 
 import asyncio
+import time
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from enbanc.coordinator.firms.vetting import Vetting
+from enbanc.domain.settings import Settings
 from enbanc.store.tables.standing import ServerId, Standings
-from enbanc.wire.link import Accused, Recorded, Serve
+from enbanc.wire.link import Accused, Echo, Recorded, Serve, ServerReport
 from enbanc.worker.accusations import Accusations
+from enbanc.worker.scorer import Scorer
 from tests.coordinator.court import HELLO, Court, Server, until
 from tests.coordinator.test_sessions import Desk, desk  # noqa: F401
+from tests.worker.test_holdings import flat
 
 SERVER, TWIN = ServerId("a", 0), ServerId("a", 1)
 
@@ -31,6 +35,26 @@ async def test_a_server_hears_at_once_of_its_twins_dispute_and_then_that_it_is_r
     await vetting.review()
     *_, accused, recorded = await before(server, Recorded)
     assert (accused.server, recorded) == (1, Recorded(accused))
+
+
+@pytest.mark.parametrize("doubt", ["none", "a dispute", "a failed probe"])
+async def test_no_score_from_before_a_twins_doubt_decides_a_token(court: Court, doubt: str) -> None:
+    Vetting(court.store, court.links)
+    await before(server := await court.join(HELLO), Serve)
+    engine, scorer = court.panel.engine, Scorer(max_entries=HELLO.max_entries, audits=True)
+    scorer.attach(0, model := flat("model-a"))
+    model.vocabulary, model.context = HELLO.offers[0].vocabulary, 4096
+    engine.open("session", [1, 500, 600], 0, Settings(seed=1), time.monotonic())
+    [(seat, work)] = engine.step(time.monotonic()).sends
+    scorer.receive(0, work)
+    [answer] = scorer.next_pass().run()
+    if doubt == "a dispute":
+        court.links.on_dispute({TWIN: "it disagreed"})
+    server.send(ServerReport(sent_at=1, doubts=frozenset([(1, 7)] * (doubt == "a failed probe"))))
+    while (await before(server, Echo))[-1].sent_at != 1:
+        pass
+    engine.receive(seat, answer.payload, time.monotonic())
+    assert bool(engine.step(time.monotonic()).decided) == (doubt == "none")
 
 
 async def test_a_settled_dispute_that_a_server_still_holds_is_not_opened_again(court: Court) -> None:

@@ -245,7 +245,7 @@ def test_no_list_of_a_distrusted_server_decides_a_token_of_any_session():
         rig.score(link)
         rig.deliver(link)
     assert rig.engine.disputes.keys() == {(0, frozenset({0, 1}))}
-    rig.engine.distrust(0, 1)
+    rig.engine.distrust()
     rig.engine.detach(1)
     rig.run(links=[0, 2, 3])
     assert len(rig.written) == len(requests) - len(rig.halted)

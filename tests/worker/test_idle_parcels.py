@@ -82,8 +82,10 @@ async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(
     assert sent == ([] if wrong else [99])
 
 
-@pytest.mark.parametrize("accused", [1, 2])
-async def test_a_silent_coordinators_mirror_takes_nothing_from_an_accused_twin(tmp_path, accused) -> None:
+@pytest.mark.parametrize(("accused", "heard", "taken"), [(1, True, 0), (2, True, 99), (2, False, 0)])
+async def test_nothing_is_taken_from_an_accused_twin_or_one_that_has_not_heard(
+    tmp_path, accused, heard, taken
+) -> None:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"], server=3)
     worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}, 1))
     its, own = (mirror_of(model, at, 1, 100) for at in range(2))
@@ -94,8 +96,25 @@ async def test_a_silent_coordinators_mirror_takes_nothing_from_an_accused_twin(t
     taker.link(1)
     taker.take(now := time.monotonic(), 1)
     giver.hear(3, dict(taker.beats(now, 1, 1))[1], now)
+    giver.doubt(frozenset([(accused, 7)] * heard))
     run_chores(giver.give(now))
     uplink.on_message(Accused(accused, 7))
     taker.deliver(1, *dict(giver.beats(now, 1, 3))[3].parcels, now)
     taker.take(now + node._BUSY_S, 1)
-    assert taker.taken == (0 if accused == 1 else 99)
+    assert taker.taken == taken
+
+
+@pytest.mark.parametrize("accused", [1, 2])
+async def test_an_accused_server_gives_nothing_from_a_silent_coordinators_mirror(tmp_path, accused) -> None:
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"], server=1)
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}, 1))
+    own, its = (mirror_of(model, at, 1, 100) for at in range(2))
+    giver, taker, uplink = worker.scorer.exchange, Exchange({0: its}, Tuning()), Uplink(worker)
+    worker.routes[0] = uplink, 1, "m"
+    uplink.on_message(Accused(accused, 7))
+    worker.scorer._mirrors[0], own.forest.slots["read"] = own, 99
+    giver.link(3)
+    taker.link(0)
+    taker.take(now := time.monotonic(), 1)
+    giver.hear(3, dict(taker.beats(now, 1, 0))[0], now)
+    assert bool(giver.give(now + node._BUSY_S)) == (accused == 2)

@@ -13,7 +13,7 @@ from enbanc.coordinator.firms import links
 from enbanc.lab.ports import Ports
 from enbanc.tuning import Tuning
 from enbanc.wire.identity.credentials import Role
-from enbanc.wire.link import Echo, Frozen, Linked
+from enbanc.wire.link import Accused, Frozen, Linked
 from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.twins.exchange import Exchange
@@ -80,10 +80,9 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     firm: Firm, monkeypatch, word
 ) -> None:
     monkeypatch.setattr(node, "_PROBE_S", 0.05)
-    monkeypatch.setattr(node.Caches, "forget_sessions", forget := Mock())
     credentials = firm.court.issue(Role.FIRM, "a")
     if word != "never repeated":  # Only then does the coordinator pass it on.
-        monkeypatch.setattr(links, "Echo", lambda sent_at, *_: Echo(sent_at))
+        monkeypatch.setattr(links.Downlink, "tell_doubts", lambda *_: None)
 
     def serve(number: int, model: Failing) -> node.Worker:
         settings = {"identity": "", "models": ["m"], "coordinators": [firm.court.address]}
@@ -93,7 +92,7 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
         return worker
 
     faulty, sound = serve(0, model := Failing()), serve(1, Failing())
-    sound.scorer.exchange.taken = 1
+    sound.scorer.exchange.taken, sound.caches.forget_sessions = 1, (forget := Mock())
     await until(lambda: faulty.scorer.exchange.linked and sound.scorer.exchange.linked)
     if word != "heard":
         faulty.twins.outgoing[1].send = lambda _: None
@@ -104,7 +103,24 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
         await until(lambda: forget.called)
     restarted = serve(0, Failing())
     await until(lambda: restarted.scorer.exchange.linked)
+    await until(lambda: sound.scorer.exchange.doubts)
     assert forget.call_count == 1
+
+
+async def test_a_doubt_that_one_server_has_heard_reaches_its_twins_and_their_coordinator(firm: Firm) -> None:
+    workers, credentials = [], firm.court.issue(Role.FIRM, "a")
+    for number in range(2):
+        settings = {"identity": "", "models": ["m"], "coordinators": [firm.court.address]}
+        config = WorkerConfig(firm="a", server=number, twins=firm.addresses[:2], **settings)
+        workers.append(worker := node.Worker(config, credentials, Holdings({"m": Failing()}, 1)))
+        firm.running.append(Running(worker.twins, asyncio.create_task(worker.run(asyncio.Event()))))
+    await until(lambda: all(each.scorer.exchange.linked for each in workers))
+    firm.court.links.on_distrust = distrust = Mock()
+    for uplink in workers[0].connections:
+        uplink.report = lambda *_: None
+    node.Uplink(workers[0]).on_message(Accused(2, 7))  # from another coordinator
+    await until(lambda: distrust.called)
+    assert [each.scorer.exchange.doubts for each in workers] == [{(2, 7)}] * 2
 
 
 async def test_a_pass_that_never_ends_is_reported(firm: Firm) -> None:

@@ -22,7 +22,6 @@ from enbanc.domain.session import FinishReason, Session, Transcript
 from enbanc.domain.settings import RULES
 from enbanc.domain.text import TextStream
 from enbanc.store import Append, Receipt
-from enbanc.store.tables.standing import ServerId
 from enbanc.wire.feed import Queued, SavedTokens
 from enbanc.wire.reuse import handle_of
 
@@ -51,7 +50,7 @@ class _Draft:
     waiting: bytes | None = None
     """The `servers` of its append, until that goes to the store."""
     tainted: bool = False
-    """Whether a server that is now in dispute has had a part in its unsaved tokens."""
+    """Whether a doubt has voided scores that went into its unsaved tokens."""
     dropped: float = 0.0
     finish_reason: FinishReason | None = None
     failure: str | None = None
@@ -205,11 +204,9 @@ class OwnedSessions:
         self.unsaved.clear()
         return appends
 
-    def distrust(self, server: ServerId) -> None:
+    def distrust(self, firm: str) -> None:
         for draft in self.held.values():
-            if server.firm in (firms := draft.panel.firms):
-                givers = ((draft.waiting or b"") + draft.servers)[firms.index(server.firm) :: len(firms)]
-                draft.tainted |= server.number in givers
+            draft.tainted |= firm in draft.panel.firms and bool(draft.waiting or draft.servers)
 
     def trusted(self, appends: list[Append]) -> list[Append]:
         """Those that may go to the store now. A tainted session is let go, and so is read from it anew."""

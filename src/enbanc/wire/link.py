@@ -15,7 +15,7 @@ from enbanc.wire.hearing import Summons, Testimony
 from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 from enbanc.wire.texts import Found, Part, Sought
-from enbanc.wire.twins import LinkFault, Twin
+from enbanc.wire.twins import Doubt, LinkFault, Twin
 
 MAX_MESSAGE = 1 << 20
 MAX_REQUEST = 1 << 30
@@ -79,6 +79,7 @@ class Hello(msgspec.Struct, tag=1):
     """Chosen at random when it starts. Only one process at a time is seated under a server's number."""
     linked: tuple[_Name, ...] = ()
     """The coordinators that it already has. Behind a balancer it cannot know whom it is dialling."""
+    doubts: frozenset[Doubt] = frozenset()
 
 
 class Welcome(msgspec.Struct, tag=50):
@@ -165,8 +166,8 @@ class ServerReport(msgspec.Struct, tag=2):
     """What is wrong now with its links to its twins."""
     hung: bool = False
     """Whether its pass is overdue. A coordinator that has asked it nothing could not tell."""
-    lapse: _Count = 0
-    """The last of its processes that failed its probes, for any twin that it cannot reach itself."""
+    doubts: frozenset[Doubt] = frozenset()
+    """Those that it has heard of since it last said. It sends a report for them at once."""
 
 
 class Serve(msgspec.Struct, tag=3):
@@ -232,8 +233,8 @@ class Echo(msgspec.Struct, tag=9):
     """The coordinator's Unix time, by which the firms keep their turns in step."""
     may_rest: bool = False
     """The coordinator has so many links that it would rather hear less often from idle ones."""
-    lapses: tuple[_Count, ...] = ()
-    """Those that the firm's other servers have reported."""
+    doubts: frozenset[Doubt] = frozenset()
+    """The firm's. They come at once, in a copy of the last echo, and so before any further work."""
 
 
 class Offers(msgspec.Struct, tag=10):

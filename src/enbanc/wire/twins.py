@@ -30,6 +30,11 @@ RUN = np.dtype([("handle", "<i8"), ("slot", "<i4"), ("start", "<i4"), ("end", "<
 """The states of some tokens, for the asker's slot. The digest is of the whole text up to `end`."""
 
 Twin = Annotated[int, Meta(ge=0, lt=MAX_TWINS)]
+Doubt = tuple[Annotated[int, Meta(ge=0, le=255)], Annotated[int, Meta(ge=0, le=2**63 - 1)]]
+"""A server, and the random number of a dispute that it was in, or of its process that failed its probes.
+
+States spread, so a doubt voids all that its firm's servers had computed before they heard of it.
+Whoever hears of one passes it on."""
 LinkFault = Literal["slow", "cut"]
 _Seconds = Annotated[float, Meta(ge=0, le=3600)]
 if TYPE_CHECKING:
@@ -44,8 +49,6 @@ class Greeting(msgspec.Struct, tag=1):
     server: Twin
     ticket: bytes = b""
     """From the server that dialled: random bytes that its pipes will show."""
-    lapse: int = 0
-    """The last of its processes that failed its probes, in case that one's `Beat` was lost."""
 
 
 class Wants(msgspec.Struct, array_like=True, gc=False):
@@ -75,6 +78,8 @@ class Parcel(msgspec.Struct, array_like=True, gc=False):
     """Of `states` as the model gave them. Releases up to 0.4 send none."""
     as_bytes: bool = False
     """Whether the elements are no plain numbers, and the last axis has the bytes of each."""
+    stamp: int = 0
+    """Of the doubts that the sender had heard of when it chose these states."""
 
 
 class Beat(msgspec.Struct, tag=2, omit_defaults=True):
@@ -84,8 +89,10 @@ class Beat(msgspec.Struct, tag=2, omit_defaults=True):
     """For each further parcel that the server has finished with, how long ago it arrived."""
     wants: list[Wants] = []
     parcels: list[Parcel] = []
-    lapse: int = 0
-    """This process, if it has failed its probes. No state that came from it may be used any more."""
+    doubts: frozenset[Doubt] = frozenset()
+    """All that the server has heard of, at first and whenever there are more."""
+    last: bool = False
+    """With those: the server has failed its probes, and ends once its twins have hung up."""
 
 
 def records(data: bytes, kind: np.dtype[np.void]) -> Records:

@@ -54,6 +54,7 @@ from enbanc.wire.link import (
 from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.wire.texts import Part, Sought
 from enbanc.wire.ticks import until_tick
+from enbanc.wire.twins import Doubt
 from enbanc.wire.window import Window
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
@@ -140,7 +141,7 @@ class Worker:
         self.twins = Twins(
             config, self.scorer.exchange, self._tell, self.asked.set, lambda: bool(self.scorer.homes)
         )
-        self.twins.on_lapse = self.caches.forget_sessions
+        self.twins.on_doubts = self.doubt
         self._pacer = Pacer(config, self._prove)
         self.evaluations = Evaluations(config, self._pacer, self.routes.__contains__, self._send_evaluated)
         self._report = ServerReport()
@@ -165,8 +166,8 @@ class Worker:
             try:
                 await self._serve(stop)
             except* Unsound:
+                self.doubt(frozenset([(self.config.server, self.dialler.process)]))
                 for uplink in list(self.connections):
-                    uplink.send(replace(self._report, lapse=self.dialler.process))
                     uplink.close("it has failed its probes", flush=True)
                 dialling.cancel()
                 await self.twins.disown(self.dialler.process, self.credentials.folder)
@@ -175,12 +176,24 @@ class Worker:
             twins.cancel()
         return not stop.is_set()
 
-    def drop_states_of(self, server: int) -> None:
-        """Any session may rest on those that came from a twin. Not every coordinator need know of it yet."""
-        if self.routes:
-            self.scorer.exchange.shun(server, time.monotonic())
-        if self.scorer.exchange.taken or server == self.config.server:
+    def doubt(self, doubts: frozenset[Doubt]) -> None:
+        """Any session may rest on states from a twin. Not every twin or coordinator need know of it yet."""
+        exchange, now = self.scorer.exchange, time.monotonic()
+        if not (news := doubts - exchange.doubts):
+            return
+        exchange.doubt(news)
+        named = {server for server, _ in news}
+        for server in named if self.routes else ():
+            if server == self.config.server:
+                exchange.withhold(now)
+            else:
+                exchange.shun(server, now)
+        if exchange.taken or self.config.server in named:
+            _log.info("a server of this firm has been in doubt, so all states are dropped")
             self.caches.forget_sessions()
+        self.twins.tell_doubts()
+        for uplink in list(self.connections):
+            uplink.report(replace(self._report, doubts=news), self._pacer.shortest_s)
 
     async def _serve(self, stop: asyncio.Event) -> None:
         async with asyncio.TaskGroup() as group:
@@ -391,7 +404,7 @@ class Worker:
         self._report.cache, self._report.pass_s = self.caches.use, self._pacer.usual_s
         self._report.load, self._report.taken = self.scorer.load, self.scorer.exchange.taken
         self._report.alarms, self._report.false_alarms = self.twins.alarms, self.twins.false_alarms
-        self._report.twin_faults, self._report.lapse = self.twins.faults(), self.twins.lapse
+        self._report.twin_faults = self.twins.faults()
         self._report.in_long_pass = time.monotonic() < self._long_pass_until
         self._report.hung = 0 < self._long_pass_until < time.monotonic() - SILENCE_S
         for uplink in self._uplinks():
@@ -424,7 +437,9 @@ class Uplink(Channel[ToWorker]):
 
     def report(self, work: ServerReport, pass_s: float) -> None:
         now = time.monotonic()
-        idle = now - self.payload_at > link.REST_S and not (work.asks_cover or work.load.leaving)
+        idle = now - self.payload_at > link.REST_S and not (
+            work.asks_cover or work.load.leaving or work.doubts
+        )
         rests = idle and self.echo.may_rest
         self._turn = (self._turn + 1) % _RESTING_TURNS
         if rests and self._turn and self._has_rested:
@@ -459,6 +474,7 @@ class Uplink(Channel[ToWorker]):
         accused = tuple(worker.accusations.held)
         speaks = RELEASE, all_but(config.without)
         hello = Hello(config.firm, config.server, worker.holdings.offers, *limits, accused, *speaks)
+        hello.doubts = worker.scorer.exchange.doubts
         self.send(replace(hello, process=worker.dialler.process, linked=worker.dialler.linked))
 
     def on_message(self, message: ToWorker) -> None:
@@ -507,8 +523,7 @@ class Uplink(Channel[ToWorker]):
                 worker.asked.set()
             case Echo(sent_at):
                 self.echo = message
-                for process in message.lapses:
-                    worker.twins.hear_lapse(process)
+                worker.doubt(message.doubts)
                 self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
                 if message.clock is not None and trip_s < self._round_trip_s + _PROMPT_ECHO_S:
                     worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
@@ -524,10 +539,8 @@ class Uplink(Channel[ToWorker]):
                     for uplink in worker.connections - {self}:
                         uplink.send(message)
                     worker.accusations.hold(message)
-                    worker.drop_states_of(message.server)
+                    worker.doubt(frozenset([(message.server, message.dispute)]))
             case Recorded(accused):
-                if worker.accusations.is_news(accused):
-                    worker.drop_states_of(accused.server)
                 worker.accusations.drop(accused)
             case Revocations(pem):
                 worker.credentials.learn(pem)

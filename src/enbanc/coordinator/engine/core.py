@@ -96,7 +96,7 @@ class Engine:
         )
         self.tenancy = self._admission.tenancy
         self.disputes: dict[Dispute, Evidence] = {}
-        """Found by `receive`. Its caller must take those servers away, and `distrust` them."""
+        """Found by `receive`. Its caller must take those servers away, and call `distrust`."""
         self._ceilings = Ceilings(roster.vocabulary.size)
         self._failures: dict[int, dict[int, dict[int, set[int]]]] = {}
         """For a slot, a node's digest and a firm: the servers whose models have failed there."""
@@ -231,12 +231,11 @@ class Engine:
         """The firm and caps of each server there is. No session fails for a cap while a higher is away."""
         self._ceilings.expected = servers
 
-    def distrust(self, firm: int, server: int) -> None:
-        """Let none of the lists that a server has given decide a token."""
-        nodes, cells = self._editor.forest.nodes, self._editor.cells[:, firm]
-        tainted = (nodes["size"] > 0) & (cells["count"] >= 0) & (cells["server"] == server)
-        for slot in np.unique(nodes["slot"][tainted]).tolist():
-            self.notify(self._names[slot], Event.GAVE_WAY)
+    def distrust(self) -> None:
+        """Let no list that has been asked for so far decide a token, or be held against a later one."""
+        for session in list(self._names.values()):
+            self.notify(session, Event.GAVE_WAY)
+        self._latecomers.expire(math.inf)
 
     def detach(self, link: int) -> None:
         self._dispatch.detach(link)

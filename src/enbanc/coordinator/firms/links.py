@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import shlex
 import time
 from collections import Counter, defaultdict, deque
@@ -50,7 +51,6 @@ from enbanc.wire.link import (
     Notice,
     Offer,
     Offers,
-    Recorded,
     Release,
     Serve,
     ServerReport,
@@ -58,6 +58,7 @@ from enbanc.wire.link import (
 )
 from enbanc.wire.reuse import Erased, Reused
 from enbanc.wire.texts import Found
+from enbanc.wire.twins import Doubt
 from enbanc.wire.versions import OtherVersions
 
 FEW_LINKS = 96
@@ -67,6 +68,8 @@ _REPLACEABLE_S = 1.0
 _NUMBER_TRIES, _NUMBER_S = 12, 0.25
 """A server waits so long for its number, since other coordinators say only later that its holder left."""
 _WITNESSES = 4
+_MOST_DOUBTS = 1 << 14
+"""So many of a firm's are remembered. Any more are news each time."""
 _RENEW_EVERY_S = 3600.0
 _log = structlog.get_logger()
 _Claim = tuple[str, int, str, str, str]
@@ -98,7 +101,7 @@ class Links:
         )
         self.on_testimony: Callable[[ServerId, Testimony], None] = lambda _server, _testimony: None
         self.on_accused: Callable[[str, Iterable[Accused]], None] = lambda _firm, _accused: None
-        self.on_distrust: Callable[[ServerId], None] = lambda _server: None
+        self.on_distrust: Callable[[str], None] = lambda _firm: None
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
@@ -117,8 +120,8 @@ class Links:
         """And when the latest few of its idle ones were asked for an echo."""
         self.left_at: dict[ServerId, float] = {}
         """When each server that has left was last heard."""
-        self.lapses: defaultdict[str, dict[int, int]] = defaultdict(dict)
-        """By firm and server, as in its reports."""
+        self.doubts: defaultdict[str, set[Doubt]] = defaultdict(set)
+        """By firm."""
         self.probes: dict[_Claim, bool] = {}
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
@@ -173,39 +176,49 @@ class Links:
             self.on_dispute(dict.fromkeys(servers, story), case)
         self.suspend(self.disputed | reasons)
 
+    def doubt(self, firm: str, doubts: Iterable[Doubt]) -> None:
+        """Its servers hear of them before any further work, so no score from the states they void counts."""
+        heard = self.doubts[firm]
+        if news := frozenset(doubts) - heard:
+            heard.update(itertools.islice(news, _MOST_DOUBTS - len(heard)))
+            for (its_firm, _), server in list(self.servers.items()):
+                if its_firm == firm:
+                    server.tell_doubts(news)
+            self._distrust(firm)
+
     def suspend(self, disputed: dict[ServerId, str]) -> None:
-        """Unseat exactly these servers, and discard all that they have answered."""
+        """Unseat exactly these servers, and discard all that their firms have answered."""
         before, self.disputed = self.disputed, disputed
         for server in dict(before.items() ^ disputed.items()):
-            if server in disputed:
-                self._distrust(server)
+            if server not in before:
+                self._distrust(server.firm)
             if server in self.servers:
                 self.servers[server].review()
             self.on_change()
 
     def note_tenure(self, server: ServerId, tenure: Tenure, at: float) -> None:
         """The store's answers may cross. That a process is spent always counts, and otherwise the later."""
+        self.doubt(server.firm, [(server.number, number) for number in tenure.disputes])
         before = self.tenures.get(server, Tenure())
         if before.holder in tenure.spent:  # The whole dispute may have come between two readings.
-            self._distrust(server)
+            self._distrust(server.firm)
         elif tenure.holder in before.spent or at < self._tenure_at.get(server, at):
             return
         self.tenures[server], self._tenure_at[server] = tenure, at
-        if tenure != before:
-            for (firm, _), each in list(self.servers.items()):
-                if firm == server.firm:
-                    each.review()
+        if tenure != before and server in self.servers:
+            self.servers[server].review()
 
     def processes(self) -> frozenset[int]:
         """Those that we hear."""
         heard = (each.hello for each in self.servers.values() if each.quiet_s < _REPLACEABLE_S)
         return frozenset(hello.process for hello in heard if hello)
 
-    def _distrust(self, server: ServerId) -> None:
+    def _distrust(self, firm: str) -> None:
         for panel in self.panels.values():
-            if server.firm in panel.firms:
-                panel.engine.distrust(panel.firms.index(server.firm), server.number)
-        self.on_distrust(server)
+            if firm in panel.firms:
+                panel.engine.distrust()
+        self.on_distrust(firm)
+        self.on_work()
 
     def remove(self, roster: str) -> None:
         self._past.update(self.panels.pop(roster).engine.counters)
@@ -248,8 +261,7 @@ class Downlink(Channel[FromWorker]):
         self._objection = ""
         self._compared: dict[_Claim, bool] = {}
         """As `Links.probes`, for its offers that no roster in use has pinned."""
-        self._recorded: set[Accused] = set()
-        """The firm's stored disputes that it has been told of."""
+        self._last_echo = Echo(-math.inf)
         self._errand: asyncio.Task[None] | None = None
         self._renew_at = 0.0
 
@@ -258,7 +270,8 @@ class Downlink(Channel[FromWorker]):
             case ServerReport() if self.hello:
                 self._report = message
                 self.working_at = self.heard_at if message.in_long_pass else self.working_at
-                self._echo(self.hello, message)
+                self._links.doubt(self.hello.firm, message.doubts)
+                self._echo(message)
                 if message.rests:
                     self.rest(link.REST_S)
                 for lane, (panel, seat) in self._lanes.items():
@@ -365,6 +378,10 @@ class Downlink(Channel[FromWorker]):
         self._lanes.clear()
         self._links.on_change()
 
+    def tell_doubts(self, doubts: frozenset[Doubt]) -> None:
+        if doubts:
+            self.send(msgspec.structs.replace(self._last_echo, clock=None, doubts=doubts))
+
     def refuse(self, reason: str) -> None:
         self.send(Notice(reason))
         self.close(reason, flush=True)
@@ -373,7 +390,6 @@ class Downlink(Channel[FromWorker]):
         """Sit on exactly the panels that this server may sit on."""
         assert self.hello is not None
         links, hello = self._links, self.hello
-        self._recall_disputes(hello.firm)
         name = ServerId(hello.firm, hello.server)
         disputed, tenure = name in links.disputed, links.tenures.get(name, Tenure())
         spent = hello.process in tenure.spent
@@ -466,14 +482,6 @@ class Downlink(Channel[FromWorker]):
             twin_faults=report.twin_faults,
         )
 
-    def _recall_disputes(self, firm: str) -> None:
-        """It may have been away for one, and must drop what it took from the accused before it is seated."""
-        tenures = ((name.number, each) for name, each in self._links.tenures.items() if name.firm == firm)
-        stored = {Accused(server, number) for server, each in tenures for number in each.disputes}
-        for accused in stored - self._recorded:
-            self.send(Recorded(accused))
-        self._recorded = stored
-
     def _claim(self, offer: Offer) -> _Claim:
         assert self.hello is not None
         return self.hello.firm, self.hello.server, offer.model, offer.probe, offer.successor
@@ -482,12 +490,10 @@ class Downlink(Channel[FromWorker]):
         """Whether the store has shown that it would be seated. Only then may it enter a roster."""
         return self._links.probes.get(claim := self._claim(offer), self._compared.get(claim, False))
 
-    def _echo(self, hello: Hello, report: ServerReport) -> None:
-        links, cover = self._links, self._cover() if report.asks_cover else None
-        if report.lapse:
-            links.lapses[hello.firm][hello.server] = report.lapse
-        lapses = tuple(each for server, each in links.lapses[hello.firm].items() if server != hello.server)
-        self.send(Echo(report.sent_at, cover, time.time(), len(links.servers) > FEW_LINKS, lapses))
+    def _echo(self, report: ServerReport) -> None:
+        cover = self._cover() if report.asks_cover else None
+        self._last_echo = Echo(report.sent_at, cover, time.time(), len(self._links.servers) > FEW_LINKS)
+        self.send(self._last_echo)
 
     def _cover(self) -> Cover:
         assert self.hello is not None
@@ -536,6 +542,8 @@ class Downlink(Channel[FromWorker]):
             rival.close("it has connected again")
         _log.info("server joined", server=str(name))
         self.hello, self.ponged_at = hello, self.heard_at
+        self._links.doubt(hello.firm, hello.doubts)
+        self.tell_doubts(frozenset(self._links.doubts[hello.firm]) - hello.doubts)
         self._links.servers[hello.firm, hello.server] = self
         self.ping()  # to time the link while it is empty
         self._links.on_accused(hello.firm, hello.accused)

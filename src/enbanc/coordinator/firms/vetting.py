@@ -128,6 +128,7 @@ class Vetting:
     def _note(self, server: ServerId, number: int, reason: str) -> None:
         self._unsaved[server, number] = reason
         self._known[server].add(number)
+        self._links.doubt(server.firm, [(server.number, number)])
         self._tell(server.firm, Accused(server.number, number))
         self.hurry.set()
 

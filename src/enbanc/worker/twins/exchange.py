@@ -18,7 +18,7 @@ from enbanc.forest.errors import ProtocolError
 from enbanc.forest.trees import NONE
 from enbanc.models.base import Model, States, Stretches
 from enbanc.tuning import Tuning
-from enbanc.wire.twins import MAX_TWINS, RUN, WANT, Beat, Parcel, Wants, records
+from enbanc.wire.twins import MAX_TWINS, RUN, WANT, Beat, Doubt, Parcel, Wants, records
 from enbanc.wire.window import Window
 from enbanc.worker import containment
 from enbanc.worker.cache import Chore
@@ -34,7 +34,7 @@ _PARCEL_BYTES, _MOST_PARCELS = 16 << 20, 16
 _PARTS = 4
 """A window goes in at least so many parcels. As one, it would leave the port idle until acknowledged."""
 _SHUNNED_S = 60.0
-"""It must outlast the link of a silent coordinator, whose mirrors may name an accused twin as a source."""
+"""It must outlast the link of a silent coordinator, whose mirrors may still have an accused server give states."""
 _MOST_WAITING = 4096
 _EARLY_S = 0.6
 """The longest that a parcel waits for its mirror to hear of its tokens."""
@@ -70,6 +70,10 @@ class Exchange:
         """The tokens whose states it has got."""
         self.givers: set[str] = set()
         """The models that have packed a parcel since they last passed all their probes. For their thread."""
+        self.doubts: frozenset[Doubt] = frozenset()
+        self._stamp = 0
+        """Of those. A parcel is taken only if it has the same."""
+        self._withheld_until = -math.inf
         self._mirrors, self._tuning = mirrors, tuning
         self._twins: dict[int, _Twin] = {}
         self._shunned_until: defaultdict[int, float] = defaultdict(lambda: -math.inf)
@@ -100,6 +104,15 @@ class Exchange:
     def shun(self, number: int, now: float) -> None:
         """Take nothing from that twin for a while, even if it is linked anew."""
         self._shunned_until[number] = now + _SHUNNED_S
+
+    def withhold(self, now: float) -> None:
+        """Give nothing to any twin for a while."""
+        self._withheld_until = now + _SHUNNED_S
+
+    def doubt(self, news: frozenset[Doubt]) -> None:
+        """The caller must drop whatever states these void."""
+        self.doubts |= news
+        self._stamp = sum(number for _, number in self.doubts) % 2**63
 
     def hear(self, number: int, beat: Beat, now: float) -> None:
         """Its parcels are delivered apart."""
@@ -148,6 +161,8 @@ class Exchange:
         if not self._twins:
             return []
         self._subscribe()
+        if now < self._withheld_until:
+            return []
         if due := now >= self._sent_at + self._tuning.state_every_s:
             self._sent_at = now
         chores: list[Chore] = []
@@ -196,6 +211,7 @@ class Exchange:
                 "|u1",
                 (size, 0),
                 b"",
+                stamp=self._stamp,
             )
             chores.append(partial(self._pack, mirror.model, part, parcel, twin.packed))
             twin.unsent.append(size * units)
@@ -233,7 +249,12 @@ class Exchange:
                 twin.arrived.append((parcel, runs, states, arrived_at))
                 continue
             twin.taken.append(arrived_at)
-            if mirror is None or shunned or mirror.model.fingerprint != parcel.model:
+            if (
+                mirror is None
+                or shunned
+                or parcel.stamp != self._stamp
+                or mirror.model.fingerprint != parcel.model
+            ):
                 stops = np.array([(handle, 0, NONE, False) for handle in runs["handle"]], WANT)
             elif states.nbytes != len(states) * mirror.model.state_bytes:
                 self.shun(number, now)

@@ -31,7 +31,7 @@ from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.dialling import dial
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Frozen, Linked
-from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Greeting, LinkFault, Parcel
+from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Doubt, Greeting, LinkFault, Parcel
 from enbanc.worker.twins import bulk
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.port import Port
@@ -78,11 +78,7 @@ class Twins:
         self._passing = False
         self.unproven = False
         """Whether work between passes may have packed a parcel, and its probe has yet to end."""
-        self.on_lapse: Callable[[], None] = lambda: None
-        """Called once for each process of a twin that has failed its probes."""
-        self.lapse = 0
-        """As in our `Greeting`."""
-        self._lapses = {0}
+        self.on_doubts: Callable[[frozenset[Doubt]], None] = lambda _: None
 
     def trust(self, firms_root: bytes) -> None:
         """The root that signs firms' certificates, which only coordinators have at first."""
@@ -94,7 +90,8 @@ class Twins:
         if not config.twins:
             return
         with contextlib.suppress(OSError, ValueError):
-            self.lapse = int(self._lapse_file(credentials.folder).read_bytes())
+            process = int(self._lapse_file(credentials.folder).read_bytes())
+            self.on_doubts(frozenset([(config.server, process)]))
         guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
         listeners = await self._listen()
         try:
@@ -110,22 +107,20 @@ class Twins:
                 channel.close("shutting down")
 
     async def disown(self, process: int, folder: Path) -> None:
-        """Tell the twins that this process has failed its probes. Each hangs up once it has heard."""
-        self.lapse, lines = process, list(self.outgoing.values())
+        """This process has failed its probes. Later ones repeat that doubt, in case a twin misses it."""
+        lines = list(self.outgoing.values())
         for line in lines:
-            line.send(Beat(lapse=process))
+            line.send(Beat(doubts=self._exchange.doubts, last=True))
         if self.config.twins:
             with contextlib.suppress(OSError):
                 write_private(self._lapse_file(folder), b"%d" % process)
         if lines:
             await asyncio.wait([line.ended for line in lines], timeout=_LAST_WORD_S)
 
-    def hear_lapse(self, process: int) -> None:
-        if process not in self._lapses:
-            self._lapses.add(process)
-            if self._exchange.taken:
-                _log.warning("a twin has failed its probes, so all texts are read again")
-                self.on_lapse()
+    def tell_doubts(self) -> None:
+        if doubts := self._exchange.doubts:
+            for line in list(self.outgoing.values()):
+                line.send(Beat(doubts=doubts))
 
     def _lapse_file(self, folder: Path) -> Path:
         return folder / f"lapse-{self.config.server}"
@@ -274,12 +269,13 @@ class _Outgoing(_Line):
 
     def on_open(self) -> None:
         if self.is_of_firm():
-            self.send(Greeting(self._twins.config.server, self._ticket, self._twins.lapse))
+            self.send(Greeting(self._twins.config.server, self._ticket))
 
     def on_message(self, message: Greeting | Beat) -> None:
         if message != Greeting(self._number):
             raise ProtocolError(f"server {self._number} is not the one at its address in `twins`")
         self._twins.outgoing[self._number] = self
+        self._twins.tell_doubts()
         self._twins.review(self._number)
 
     def on_close(self, reason: str) -> None:
@@ -305,9 +301,10 @@ class _Incoming(_Line):
     def on_message(self, message: Greeting | Beat) -> None:
         twins, config = self._twins, self._twins.config
         match message:
-            case Beat(lapse=lapse) if lapse and self._number is not None:
-                twins.hear_lapse(lapse)
-                self.close("it has failed its probes")  # which drops the parcels that still wait
+            case Beat(doubts=doubts) if doubts and self._number is not None:
+                twins.on_doubts(doubts)
+                if message.last:
+                    self.close("it has failed its probes")
             case Beat(next_s) if self._number is not None and self._inflow:
                 twins.false_alarms += self.heard_at - self._missed_at < _FALSE_S
                 self._missed_at = -math.inf
@@ -318,7 +315,6 @@ class _Incoming(_Line):
                 elif self._alarm:
                     self._alarm.cancel()
             case Greeting(number) if self._number is None and config.server != number < len(config.twins):
-                twins.hear_lapse(message.lapse)
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
                 self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
