@@ -45,7 +45,11 @@ async def unseated(court, serving, heard=None):
 
         hello = Hello(*name, [offer], 1000, True)
         links.servers[name] = SimpleNamespace(
-            hello=hello, capabilities=set(Capability), send=send, review=lambda: None
+            hello=hello,
+            capabilities=set(Capability),
+            tell_doubts=lambda _: None,
+            send=send,
+            review=lambda: None,
         )
         links.probes[(*name, offer.model, offer.probe, "")] = True
     for seed in range(12):
