@@ -34,7 +34,7 @@ _PARCEL_BYTES, _MOST_PARCELS = 16 << 20, 16
 _PARTS = 4
 """A window goes in at least so many parcels. As one, it would leave the port idle until acknowledged."""
 _SHUNNED_S = 60.0
-"""It must outlast the link of a silent coordinator, whose mirrors may still have an accused server give states."""
+"""It must outlast the link of a silent coordinator, whose mirrors may name an accused twin as a source."""
 _MOST_WAITING = 4096
 _EARLY_S = 0.6
 """The longest that a parcel waits for its mirror to hear of its tokens."""
