@@ -6,6 +6,6 @@
 
 **Fix.** On hearing of a dispute, a server takes nothing from that twin for a minute, and drops its waiting parcels. By then every coordinator has heard of the dispute or lost its link. The case then gave 0 of 9.
 
-**Test.** `test_a_silent_coordinators_mirror_takes_nothing_from_an_accused_twin`.
+**Test.** `test_nothing_is_taken_from_an_accused_twin_or_one_that_has_not_heard`.
 
 **Cost.** For that minute, the texts of a server that was acquitted are read twice.
