@@ -11,4 +11,4 @@
 **Tests.** `test_bulk_work_that_awaits_room_holds_no_place_beside_a_lawyer` and `test_a_bulk_prompt_that_awaits_room_is_not_billed_for_reading`.
 The tester's script was not kept. In one written from its description, one lane of such lines ended 1 in 40 s before the fix and 5 after it, which is its full speed.
 
-**Cost.** When room comes free, all that awaited it start together, and the gate sends the excess back only at its next review.
+**Cost.** It caused [OTHER-55](bug-other-55-bulk-burst.md).

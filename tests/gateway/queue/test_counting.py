@@ -150,3 +150,11 @@ def test_very_short_sessions_keep_no_later_crowd_out(length: int) -> None:
         model.submit(prompt=5, length=length)
         model.run(1)
     assert all(model.submit().row.owner for _ in range(30))
+
+
+def test_beside_a_lawyer_only_far_shorter_bulk_prompts_join_one_that_awaits_room() -> None:
+    gate, lawyer, readers = Model().gate, rows(range(1, 2), owner="c"), [Reader("f", 0, 0, 1e-4)]
+    first, *rest = (replace(x, unread=3900 - x.number) for x in rows(range(2, 18), "clerk", tier=Tier.BULK))
+    line, running = rows(range(18, 19), "clerk", tier=Tier.BULK), [*lawyer, replace(first, owner="c")]
+    gate.waiters.renew(0, rest + line, to_the_end=True)
+    assert gate.review(0, running, readers, (), lambda _: True, {first.id}).start == line

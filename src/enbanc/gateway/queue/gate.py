@@ -434,8 +434,15 @@ class Gate:
                 yield number
 
     def _is_due(self, band: _Band, session: Open) -> bool:
-        """Whether it needs only a free place."""
-        ahead = max(band.resting[session.user], bisect_right(band.cramped, _size(session)))
+        """Whether it needs only a free place.
+
+        Prompts that await room are read together when it comes. So beside lawyers, those of bulk work must
+        halve in length, and come to at most twice the first.
+        """
+        size = _size(session)
+        if band is self._bulk and not self._is_quiet and band.cramped and 2 * size > band.cramped[0]:
+            return False
+        ahead = max(band.resting[session.user], bisect_right(band.cramped, size))
         return session.unread < self._longest(band) and ahead < _MOST_HELD_BACK
 
     def _longest(self, band: _Band) -> float:

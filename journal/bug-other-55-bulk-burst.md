@@ -1,0 +1,18 @@
+# OTHER-55: bulk prompts that had awaited room were all read at once
+
+**Found by** a model that attacked the fix for STOP-74, which caused it. It was never released.
+
+**How it showed.** Sixteen `flex` prompts awaited the room of a lawyer's contract. When that ended, six lawyers fell from 12 tokens/s to under 1 for 5 s.
+
+**Cause.** Such prompts are not billed to bulk work's share, so the gate started all sixteen. The coordinator opened them together when room came.
+
+**Fix.** Beside lawyers, bulk work joins a session that awaits room only if it is at most half as long, so together they come to at most twice the first.
+
+**Test.** `test_beside_a_lawyer_only_far_shorter_bulk_prompts_join_one_that_awaits_room`.
+
+**Left.** Up to 16 that began before the first lawyer came can still be read together. That was not run.
+The tester's script and its control each passed one run and failed another, with bursts that began with no room coming free.
+
+**What failed.** Letting any shorter one join: lengths that differed by a few tokens still let four in.
+
+**Cost.** A bulk prompt that would fit waits, if it is over half as long as one that does not.
