@@ -12,4 +12,4 @@
 
 **Cost.** She may be told although the whole line is lost.
 
-**Undelete had the same gap.** It looked only at a session's own scopes, so a first draft came back without its continuation's later Hide. One with no scope now stays deleted if its user has a later choice that is erased, unless its family is still stored. The test is `test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later`. An erased Hide in an unrelated draft holds it back too, and so does any copy whose counts cannot be compared.
+**Undelete had the same gap.** It looked only at a session's own scopes, so a first draft came back without its continuation's later Hide. One with no matter now stays deleted if its user has a later choice that is erased. The test is `test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later`. An erased Hide in an unrelated draft holds it back too, and so does any copy whose counts cannot be compared.

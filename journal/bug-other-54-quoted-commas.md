@@ -4,6 +4,6 @@
 
 **Cause.** A cell's comma was sought in the whole row, also within quotes.
 
-**Fix.** Quoted text is left out of that search.
+**Fix.** The row is split as it was typed, without its quoted cells. That also finds a cut beside a no-break space.
 
 **Test.** `test_a_quoted_prompt_may_look_like_its_row`.

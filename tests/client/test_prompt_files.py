@@ -71,6 +71,7 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
             "line 2: the prompt may go on",
         ),
         ("a.csv", "matter,prompt,notes\nQuill, Reed & Co,The Buyer shall\n", "line 2: the matter may go on"),
+        ("a.csv", "prompt,matter\nIf late ,\u00a0the Buyer shall\n", "line 2: the prompt may go on"),
         ("a.csv", "prompt, matter\nIf late, the Buyer shall\n", "line 2: the prompt may go on"),
         ("a.csv", "prompt,matter\nThe Buyer shall,Loft\n\nAsk Ada Quill for more.\n", "line 4: fewer cells"),
         ("a.txt", "Ada Quill    The Buyer shall\n", "lined up with spaces"),

@@ -115,6 +115,16 @@ async def test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(
     assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
 
 
+async def test_a_draft_stays_deleted_if_its_kin_hid_a_term_later(rig: Rig) -> None:
+    first, alternative = [await rig.user.create("The heron", mask=True) for _ in range(2)]
+    await rig.user.create("The heron pays", parent=first, mask=True)
+    await backups.back_up(OLD, BACKUP)
+    hiding = await rig.user.create("The heron pays", parent=alternative, mask={"hide": ["heron"]})
+    for name in hiding, alternative, first:
+        await rig.user.call("DELETE", f"/v1/sessions/{name}")
+    assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
+
+
 async def test_a_batch_that_had_completed_finishes_its_started_lines(rig: Rig, tokenizer: Tokenizer) -> None:
     batch = await (desk := Desk(rig)).submit([line("a")])
     [session] = await desk.open_sessions(1)

@@ -96,7 +96,7 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
         if is_wider or (is_bare and _SEPARATOR.search(source.strip())):
             fix = "put the prompt in quotes, or give each column a title"
             raise SheetError(f"line {line}: more cells than titles; {fix}")
-        if cut := _cut_cell(header, cells, source):
+        if cut := _cut_cell(header, source):
             raise SheetError(f'line {line}: {cut} may go on after its "{header.delimiter}"; put it in quotes')
         if len(cells) <= titled[-1]:
             fix = "delete any text that is no prompt, and give a row its empty cells too"
@@ -104,16 +104,19 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
         yield line, dict(zip(header.columns, cells, strict=False))
 
 
-def _cut_cell(header: Header, cells: list[str], source: str) -> str:
+def _cut_cell(header: Header, source: str) -> str:
     """The cell whose end may be the comma of a sentence or a name, since a space follows.
 
     Under a header that is itself so spaced, only the words after the prompt can show it.
     """
-    mark, source = header.delimiter, re.sub('"[^"]*"', '""', source)
-    for column, cell, after in zip(header.columns, cells, cells[1:], strict=False):
-        is_prose = cell and after and re.search(f"{re.escape(cell + mark)} +{re.escape(after[0])}", source)
-        goes_on = not header.is_spaced or (column == "prompt" and (" " in after or after[:1].islower()))
-        if mark in _IN_PROSE and is_prose and goes_on:
+    if (mark := header.delimiter) not in _IN_PROSE:
+        return ""
+    typed = re.sub(f'(^|{mark}) *"(?:[^"]|"")*"', r"\1", source).split(mark)  # A quoted cell is empty here.
+    for column, cell, after in zip(header.columns, typed, typed[1:], strict=False):
+        words = after.split()
+        if not (cell.strip() and words and after[0].isspace()):
+            continue
+        if not header.is_spaced or (column == "prompt" and (len(words) > 1 or words[0][0].islower())):
             return f"the {column or 'text'}"
     return ""
 

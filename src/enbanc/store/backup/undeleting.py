@@ -22,9 +22,8 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import existing_store
 from enbanc.store.tables import chunks
 from enbanc.store.tables.batch_ids import IS_SESSION
-from enbanc.store.tables.families import family_of
 from enbanc.store.tables.recipes import Recipe
-from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, referring
+from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, is_matter, referring
 from enbanc.store.tables.sessions import Sessions, lock_for
 from enbanc.store.tables.uptime import Uptime
 
@@ -118,7 +117,7 @@ class Undeleter:
                     obstacle = Obstacle.ABSENT
                 elif minute < due_before:
                     obstacle = Obstacle.OVERDUE
-                elif not accounted[user] and await self._may_have_ended(each.id, user, _split(scopes)):
+                elif not accounted[user] and await self._may_have_ended(user, _split(scopes)):
                     obstacle = Obstacle.LATER_HIDES
                 found.append(Deleted(*each[:3], user, finish_reason is None, obstacle, forget_later_hides))
         return sorted(found, key=lambda each: each.deleted_at)
@@ -164,7 +163,7 @@ class Undeleter:
 
     async def _would_forget(self, session: Deleted) -> bool:
         [scopes] = (await Scopes(self._copy).of([session.id])).values()
-        ended = await self._may_have_ended(session.id, session.user, scopes)
+        ended = await self._may_have_ended(session.user, scopes)
         return ended and not await self._knows_later_choices(session.user)
 
     async def _knows_later_choices(self, user: str) -> bool:
@@ -176,11 +175,9 @@ class Undeleter:
         sql = f"SELECT revision FROM session_scopes {since} UNION SELECT revision FROM scopes {since}"
         return len(await self._store.read(sql, user, then, now)) >= now - then
 
-    async def _may_have_ended(self, session: str, user: str, scopes: list[str]) -> bool:
-        """Whether choices that bind its continuations may be erased. With no scope, they found its family."""
-        if scopes:
-            return bool(await self._broken_off(user, scopes))
-        return not (await Scopes(self._store).read(user, [family_of(session)])).scopes
+    async def _may_have_ended(self, user: str, scopes: list[str]) -> bool:
+        """Whether choices that bound it may be erased. With no matter, any family may have been its kin."""
+        return not (scopes and is_matter(scopes[0])) or bool(await self._broken_off(user, scopes))
 
     async def _broken_off(self, user: str, scopes: list[str]) -> list[str]:
         """Those that may have been erased since the copy. The others have gone on from all that it has."""
