@@ -6,10 +6,10 @@
 
 **Cause.** A row could lack cells, and only the prompt's cell was looked at for a comma of prose.
 
-**Fix.** A row must have every titled cell, and no cell may end at a comma and a space. Under a header that has such commas itself, an unquoted prompt must be last, or be followed by one word that is not in lower case. Runs of spaces are a sign of columns.
+**Fix.** A lone cell after a blank line is refused, and no cell may end at a comma and a space. Under a header that has such commas itself, an unquoted prompt must be last, or be followed by one word that is not in lower case. Runs of spaces are a sign of columns.
 
 **Test.** `test_no_column_or_line_is_guessed`.
 
-**Cost.** A typed row needs the commas of its empty cells.
+**What failed.** Requiring every cell of each row refused sound files that leave out their last commas.
 
-**Limits.** Words below a sheet of one column look like a prompt.
+**Limits.** Words below a sheet of one column, or with no blank line above them, look like a prompt.

@@ -32,6 +32,7 @@ ROWS = f'id,prompt,matter\r\n1,{FIRST},Loft\r\n2,"{SECOND}",Loft\r\n'
         ("a.csv", f"```csv\nprompt\n{FIRST}\n{SECOND}\n```\n"),
         ("a.csv", f"Here they are:\r\n\r\n~~~\r\n{ROWS}~~~\r\n\r\n"),
         ("a.csv", f'```\nprompt,id\n{FIRST},1\n"{SECOND}",2\n```,\n'),
+        ("a.csv", f'prompt,matter,notes\n{FIRST}\n"{SECOND}",Loft\n'),
         ("a.txt", f"```text\n{FIRST}\n{SECOND}\n```"),
         ("a.txt", f"\n```\n{FIRST}\n\n{SECOND}\n```\n"),
     ],

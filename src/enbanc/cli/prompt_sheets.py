@@ -79,6 +79,7 @@ def header_of(text: str) -> Header | None:
 def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]]:
     """Each row's line, and its cells by their columns' meanings."""
     titled, fence = [at for at, title in enumerate(header.titles) if title], 0
+    lines = list(io.StringIO(text, newline=""))
     for line, cells, source in _records(text, header.delimiter, header.line, strict=True):
         if not any(cells) or cells == header.titles or TABLE_RULE.fullmatch(source.strip()):
             continue
@@ -98,8 +99,8 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
             raise SheetError(f"line {line}: more cells than titles; {fix}")
         if cut := _cut_cell(header, source):
             raise SheetError(f'line {line}: {cut} may go on after its "{header.delimiter}"; put it in quotes')
-        if len(cells) <= titled[-1]:
-            fix = "delete any text that is no prompt, and give a row its empty cells too"
+        if len(cells) == 1 <= titled[-1] and not lines[line - 2].strip():  # as a chat's last words are
+            fix = "delete any text that is no prompt, or the blank line above it"
             raise SheetError(f"line {line}: fewer cells than titles; {fix}")
         yield line, dict(zip(header.columns, cells, strict=False))
 

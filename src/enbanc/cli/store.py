@@ -166,6 +166,8 @@ def restore(
                 "`enbanc users mask --firm F --off`."
             )
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
+    if done.withdrawn:
+        typer.echo(f"{done.withdrawn:,} sessions that had no token yet have failed, and must be sent again.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(
         f"Tell the lawyers: a term that was hidden after {when(done.taken_at)} may be forgotten, "

@@ -85,9 +85,11 @@ async def test_a_hide_reaches_the_sources_and_siblings_that_wait(
         {"extra_body": {"mask": HIDE}},
         {"mask": True, **HIDE},
         {"mask": [HIDE]},
+        {"mask": ["elk"]},
+        {"mask": {"Hides": ["elk"]}},
         {"mask": HIDE, "matter": "\ud83d"},
     ],
-    ids=["extra_body", "beside", "list", "half a character"],
+    ids=["extra_body", "beside", "list", "terms", "plural", "half a character"],
 )
 async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
     office: Office, slip: dict[str, Any]
@@ -101,6 +103,22 @@ async def test_a_hide_in_other_quotes_bars_its_matters_lines(office: Office, quo
     typed = line("a", matter="Sale", mask=HIDE).replace(b'"hide"', "hide".join(quotes).encode())
     batch = await office.run([typed, line("b", matter="Sale"), line("c")])
     assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")]
+
+
+@pytest.mark.parametrize(
+    ("first", "barred"),
+    [
+        (line("a", Matter="Sale", mask=HIDE), True),
+        (line("a", matter="Sale", mask=HIDE).replace(b'"hide":', b'"hide"'), True),
+        (line("a", matter="Sale", prompt="Not hide: cowhide:", temperature=9), False),
+    ],
+    ids=["Matter", "no colon", "prose"],
+)
+async def test_a_mistyped_hide_bars_later_lines_and_prose_does_not(
+    office: Office, first: bytes, barred: bool
+) -> None:
+    batch = await office.run([first, line("b", matter="Sale")])
+    assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")] * barred
 
 
 async def test_an_erased_line_bars_the_lines_that_may_need_its_hides(office: Office) -> None:

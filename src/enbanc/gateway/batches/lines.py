@@ -34,12 +34,17 @@ from enbanc.store.tables.files import LARGEST_PIECE
 from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
-_HIDE = re.compile(rb"[Hh]ide[^\w\s]{0,6}\s{0,20}:")
-"""With any quotes or none, as a line may have after an edit by hand."""
+_HIDE = re.compile(
+    rb"""[Hh](?i:ide) (?: (?<=[^\w\s]....) | (?<=[{,]\s....) ) s?\s? [^\w\s]{0,6} \s{0,20} [:\[]
+         | "mask" \s{0,9} : \s{0,9} \[""",
+    re.VERBOSE,
+)
+"""That word as a field's name, however it was mistyped by hand, or a list in place of a mask."""
+_MATTER = re.compile(rb'"mat+er', re.IGNORECASE)
 _SOURCE = re.compile(rb'"(?:id|previous_response_id)"\s*:\s*"(\w{24,70})"')
 _NO_MATTER = "none"
 """As `LineResult.unsaved_hides`. Only lines that have sources can rely on such Hides."""
-_SEAM = 31
+_SEAM = 40
 """The bytes of one piece in which `_HIDE` may begin, and end in the next."""
 _NAMES = {
     "/v1/completions": ("prompt", "max_tokens"),
@@ -124,7 +129,7 @@ class Line:
             fields = envelope | body if isinstance(body := envelope.get("body"), dict) else envelope
             if label := convert({"matter": fields.get("matter") or ""}, SessionRequest).matter.strip():
                 key = matter_key(label)
-            elif "matter" in fields or b'"matter' not in self.content:
+            elif "matter" in fields or not _MATTER.search(self.content):
                 key = _NO_MATTER
             mask = fields.get("mask")
             if key != "" and isinstance(mask, dict) and "hide" in mask and self.content.count(b'"hide":') < 2:

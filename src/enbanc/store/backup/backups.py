@@ -80,6 +80,8 @@ class Restored(NamedTuple):
     """What its sources had lost, and it therefore lacks."""
     masked_firms: list[str]
     """Those that were given a masking rule, since nothing knew whether they had got one."""
+    withdrawn: int
+    """How many sessions failed since they had no token, and nothing knew whether they were still wanted."""
 
 
 class Source(NamedTuple):
@@ -284,8 +286,7 @@ async def restore_from(
             await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
         else:
             await Forgotten(target).note(await hides.anybody(target))
-        if not (knows_all or is_latest):
-            await hides.withdraw_waiting(target)
+        withdrawn = 0 if knows_all or is_latest else await hides.withdraw_waiting(target)
         masked_firms = [] if removals or is_latest else await hides.mask_everybody(target)
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
@@ -315,6 +316,7 @@ async def restore_from(
         in_doubt,
         lacking,
         masked_firms,
+        withdrawn,
     )
 
 

@@ -31,10 +31,11 @@ async def mask_everybody(restored: Database) -> list[str]:
     return sorted(firms.values())
 
 
-async def withdraw_waiting(restored: Database) -> None:
+async def withdraw_waiting(restored: Database) -> int:
     """A later Hide, rule or revocation would have failed those that have no token, and none is known."""
     waiting = [name for (name,) in await restored.read("SELECT id FROM live WHERE count = 0")]
     await restored.transact(failing(waiting, _WAITED))
+    return len(waiting)
 
 
 async def by_choices(restored: Reader, later: Reader, tables: Layout) -> set[str]:
