@@ -584,3 +584,5 @@ The README's known issues say which are still open.
 - [OTHER-52: a file's `bytes` outlasts a deletion](bug-other-52-stale-size.md)
 - [OTHER-53: a rotten old history made the primary's archive a rival](bug-other-53-silent-rival.md)
 - [OTHER-54: `enbanc batch` refused sound quoted rows](bug-other-54-quoted-commas.md)
+- [LEAK-76: undelete overlooked an erased Hide of a kin family](bug-leak-76-erased-kin.md)
+- [LEAK-77 and OTHER-56: more mistyped Hides were dropped, and prose passed for one](bug-leak-77-mistyped-hides.md)
