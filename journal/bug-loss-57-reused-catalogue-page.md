@@ -12,7 +12,7 @@ A read through an index finds no rows there, and marks their entries as dead. Th
 - An event trigger refuses a change of the schema while an index of the catalogue leads to a blank or missing page.
 - A new primary checks the catalogue's indexes, on a connection that does not use them. If one lacks rows and all else is sound, it is rebuilt, and clients are disconnected.
 
-A model that attacked this found that the heir's routine check often straddled its promotion, met the marks and condemned a sound disk. Such a finding is now dropped, and the check repeated.
+The first version left [STOP-84](bug-stop-84-overtaken-check.md).
 
 **Test.** `test_the_next_primary_has_every_row_of_a_blank_page_that_was_used` fails in both forms without the fix.
 

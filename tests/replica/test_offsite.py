@@ -226,7 +226,8 @@ async def test_old_disks_leave_an_archive_that_has_more_alone(tmp_path: Path, di
             trio.start(former)
             await trio.healthy()
             await shipped(trio.address, lambda state: bool(state.until) or "are stopped" in state.failure)
-            history.write_bytes(sound)
+            if "rots" in disks:
+                history.write_bytes(sound)
             await shipped(
                 trio.address, lambda state: bool(state.until) or "this store lacks" in state.failure
             )
