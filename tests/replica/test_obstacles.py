@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -238,3 +239,21 @@ async def test_a_newcomer_with_a_closed_port_gets_no_vote_and_the_command_says_w
         trio.members = list(former)
         await change(trio)
         assert set((await discover(trio.address))[0].nodes.values()) == set(wanted(trio))
+
+
+async def test_a_first_change_begins_though_the_address_already_lists_the_new_nodes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    present, new = ["a:1", "b:1", "c:1"], ["a:1", "b:1", "d:1"]
+    roles = {"a:1": "standby", "b:1": "standby", "c:1": "primary", "d:1": "waiting"}
+
+    async def survey(nodes: list[str], _: Path) -> list[Status]:
+        lists = {at: Members.of(present if at in present else new) for at in nodes}
+        return [Status(name=at, address=at, role=roles[at], members=lists[at]) for at in nodes]
+
+    for module in "election.changes", "health.status":
+        monkeypatch.setattr(f"enbanc.replica.{module}.survey", survey)
+    monkeypatch.setattr(changes, "_tell_all", told := AsyncMock(side_effect=EOFError))
+    with pytest.raises(EOFError):
+        await changes.change(postgres_address(new, tmp_path), new, pytest.fail, force=False)
+    told.assert_called_once_with(["c:1"], tmp_path, changes.CHANGE, new)

@@ -10,7 +10,7 @@ from enbanc.replica.election.members import Members
 from enbanc.replica.health import fitness
 from enbanc.replica.health.status import IN_SERVICE, Status, discover, https, survey, tell
 from enbanc.store import StoreError
-from enbanc.store.postgres.servers import parse_address
+from enbanc.store.postgres.servers import parse_address, postgres_address
 
 CHANGE, FORCE = "/members", "/members/force"
 _POLL_S = 0.3
@@ -23,7 +23,7 @@ async def change(store: str, wanted: Sequence[str], report: Callable[[str], None
     check_nodes(wanted)
     identity, said, hopeful_at = parse_address(store)[1], "", time.monotonic()
     while True:
-        members, heard = await discover(store)
+        members, heard = await _present(store)
         theirs = dict(zip(wanted, await survey(wanted, identity), strict=True))
         primaries = [members.nodes[index] for index, status in heard.items() if status.role == "primary"]
         awaited = {node: s.role for node, s in theirs.items() if s and not _settled(s, members)}
@@ -47,6 +47,15 @@ async def change(store: str, wanted: Sequence[str], report: Callable[[str], None
         if said != (said := obstacle or (doing if primaries else "there is no primary")) and said:
             report(f"Waiting: {said}.")
         await asyncio.sleep(_POLL_S)
+
+
+async def _present(store: str) -> tuple[Members, dict[int, Status]]:
+    """Until the first change no list has a version, so the address's would pass for the store's own."""
+    members, heard = await discover(store)
+    for own in (status.members for status in heard.values() if status.role in IN_SERVICE):
+        if own and own.version == members.version and own.nodes != members.nodes:
+            return await discover(postgres_address(list(own.nodes.values()), parse_address(store)[1]))
+    return members, heard
 
 
 def _settled(status: Status, members: Members) -> bool:
