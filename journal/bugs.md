@@ -586,3 +586,5 @@ The README's known issues say which are still open.
 - [OTHER-54: `enbanc batch` refused sound quoted rows](bug-other-54-quoted-commas.md)
 - [LEAK-76: undelete overlooked an erased Hide of a kin family](bug-leak-76-erased-kin.md)
 - [LEAK-77 and OTHER-56: more mistyped Hides were dropped, and prose passed for one](bug-leak-77-mistyped-hides.md)
+- [STOP-84: a sound heir condemned itself after its primary's catalogue went blank](bug-stop-84-overtaken-check.md)
+- [STOP-85: a first change of members never began if the address already had the new list](bug-stop-85-new-list-in-the-address.md)
