@@ -112,7 +112,6 @@ def test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check(tmp
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-65: its base is factorised at each load")
 def test_a_seated_pissa_adapter_is_the_same_model_on_another_processor(tmp_path, monkeypatch):
     torch = pytest.importorskip("torch")
     pytest.importorskip("peft")
@@ -124,6 +123,12 @@ def test_a_seated_pissa_adapter_is_the_same_model_on_another_processor(tmp_path,
 
     monkeypatch.setattr(torch.linalg, "svd", rounded_otherwise)
     assert seated in load_model(tmp_path / "adapter").by_fingerprint()
+    [kept] = (tmp_path / "adapter").glob("residuals-*")
+    kept.write_bytes(kept.read_bytes()[:-1])
+    with pytest.raises(ModelError, match="copy it again"):
+        load_model(tmp_path / "adapter")
+    save_tiny(tmp_path / "base", initializer_range=0.2)  # They are not this base's.
+    assert seated not in load_model(tmp_path / "adapter").by_fingerprint()
 
 
 @pytest.mark.heavy

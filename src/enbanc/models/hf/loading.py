@@ -4,6 +4,8 @@ import contextlib
 import shutil
 import tempfile
 from collections.abc import Iterator
+from functools import reduce
+from operator import and_
 from pathlib import Path
 from typing import Any
 
@@ -12,8 +14,9 @@ import transformers
 
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError
-from enbanc.models.hf import contents
+from enbanc.models.hf import contents, residuals
 from enbanc.models.hf.lazy import ChangedInPlace, reader, tensors_of
+from enbanc.models.hf.matrices import digest_of
 
 
 def pretrained(folder: Path, *, attention: str | None, tables: Any = None) -> Any:
@@ -123,6 +126,7 @@ def _adapted(network: Any, folder: Path, base: Path) -> Any:
     import peft
 
     contents.require_adapter_applied(folder, base)
+    factorised = contents.unportable(folder) and digest_of(network, tables=False)
     try:
         with tempfile.TemporaryDirectory() as copy:  # PEFT maps the file, so nobody else may write to it.
             for name in ADAPTER_CONFIG, peft.utils.SAFETENSORS_WEIGHTS_NAME:
@@ -136,4 +140,9 @@ def _adapted(network: Any, folder: Path, base: Path) -> Any:
         raise ModelError(f"PEFT cannot put {folder} on its base: {str(error)[:400]}") from error
     if unmatched:
         raise ModelError(f"{folder} and its base do not both have {unmatched[0]}: is it the right base?")
+    if factorised:
+        sources = folder / peft.utils.SAFETENSORS_WEIGHTS_NAME, *contents.weight_files(base)
+        residuals.settle(
+            adapted, folder, factorised, reduce(and_, (x.stat().st_mode for x in sources), 0o666)
+        )
     return adapted.get_base_model().eval().requires_grad_(False)

@@ -70,10 +70,10 @@ def _as_stored(tensor: Lazy) -> Iterator[Tensor]:
             yield entry.stored(suffix)
 
 
-def digest_of(network: Any) -> bytes:
+def digest_of(network: Any, *, tables: bool = True) -> bytes:
     """Of every weight and table."""
-    digest = hashlib.sha256()
-    for _, tensor in sorted(dict([*network.named_parameters(), *network.named_buffers()]).items()):
+    digest, buffers = hashlib.sha256(), network.named_buffers() if tables else ()
+    for _, tensor in sorted(dict([*network.named_parameters(), *buffers]).items()):
         for piece in _as_stored(tensor) if is_quantized(tensor) else pieces(tensor):
             digest.update(piece.contiguous().flatten().view(torch.uint8).numpy())
     return digest.digest()

@@ -1,0 +1,57 @@
+"""Keeps what PiSSA or OLoRA leaves of a base in the adapter's folder, since a roster may name those weights.
+
+Each kind of processor computes them differently. With the first load's, the folder is one model on any.
+"""
+
+import hashlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import structlog
+import torch
+from safetensors import SafetensorError
+from safetensors.torch import save_file
+
+from enbanc.files import sync_folder
+from enbanc.models.errors import ModelError
+from enbanc.models.hf.lazy import opened, reader
+
+_log = structlog.get_logger()
+
+
+def settle(adapted: Any, folder: Path, base: bytes, mode: int) -> None:
+    """Use the folder's residuals, or else leave it these. `base` is a digest of the weights from before."""
+    layers = {name: each for name, each in adapted.named_modules() if getattr(each, "lora_A", None)}
+    weights = {name: each.get_base_layer().weight for name, each in layers.items()}
+    if any(weight.dtype != torch.float32 for weight in weights.values()):  # A quantizer has rounded them.
+        return
+    start = adapted.active_peft_config.init_lora_weights.lower()
+    recipe = msgspec.json.encode([start, sorted((name, x.r, x.scaling) for name, x in layers.items())])
+    path = folder / f"residuals-{hashlib.sha256(base + recipe).hexdigest()[:16]}"
+    if not path.exists():
+        try:
+            _write(path, {name: reader(weight)(...).contiguous() for name, weight in weights.items()}, mode)
+        except (OSError, RuntimeError, SafetensorError) as error:
+            _log.warning("this model cannot be moved to another kind of processor", reason=str(error))
+        return
+    try:
+        with opened(path) as held:
+            for name, weight in weights.items():
+                weight.data = held.get_tensor(name).view(weight.shape)
+    except (ModelError, OSError, RuntimeError, SafetensorError) as error:
+        raise ModelError(f"{path} cannot be read: copy it again from the first server") from error
+
+
+def _write(path: Path, tensors: dict[str, torch.Tensor], mode: int) -> None:
+    if shutil.disk_usage(path.parent).free < 2 * sum(each.nbytes for each in tensors.values()):
+        raise OSError(f"there is too little room for {path}")
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=".residuals-") as scratch:
+        save_file(tensors, whole := Path(scratch, path.name))
+        whole.chmod(mode)
+        sync_folder(whole)
+        os.replace(whole, path)
+    sync_folder(path.parent)
