@@ -2,10 +2,12 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
 from enbanc.wire.identity.credentials import Role
+from enbanc.wire.link import Notice, Serve
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
 from tests.coordinator.court import HELLO, OFFER, Court, until
@@ -39,3 +41,10 @@ async def test_of_two_folders_with_one_former_fingerprint_the_pinned_one_serves(
     finally:
         stop.set()
         await running
+
+
+@pytest.mark.parametrize("pinned", ["with fewer ends", "other scores"])
+async def test_a_digest_from_before_a_token_was_made_an_end_still_seats_it(court: Court, pinned: str) -> None:
+    assert await court.links.trust.pin("a", 0, OFFER.model, pinned)
+    server = await court.join(replace(HELLO, offers=[replace(OFFER, earlier_probes=("with fewer ends",))]))
+    assert isinstance(await server.got.get(), Notice if pinned == "other scores" else Serve)

@@ -43,8 +43,10 @@ async def test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_chan
     assert len(known) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-56: 0.4's digests cover the conventions")
-@pytest.mark.parametrize("edit", EDITS)
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-56: it is in 0.4's fingerprint")
+
+
+@pytest.mark.parametrize("edit", [EDITS[0], pytest.param(EDITS[1], marks=OPEN)])
 async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tmp_path, edit):
     save_tiny(folder := tmp_path / "model", eos_token_id=0 if "ends" in edit else None)
     add_conventions(folder)
@@ -52,9 +54,11 @@ async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tm
     add_conventions(folder, **edit)
     offer = {each.model: each for each in offers_of(load_model(folder), 1)}.get(released.model)
     async with await open_store(str(tmp_path / "store.db")) as store:
-        pin = functools.partial(Trust(store, None).pin, "a", 0, released.model)
+        pin = functools.partial((trust := Trust(store, None)).pin, "a", 0, released.model)
         await pin(released.probe)
-        assert offer and await pin(offer.probe, bare_probe=offer.bare_probe)
+        assert offer
+        probe = await trust.as_pinned("a", offer.model, offer.probe, offer.earlier_probes)
+        assert await pin(probe, bare_probe=offer.bare_probe)
 
 
 @pytest.mark.parametrize("whole", [False, True], ids=["begun", "ended"])

@@ -3,7 +3,7 @@
 import msgspec
 
 from enbanc.models.base import Model
-from enbanc.models.probe import bare_probe, probe
+from enbanc.models.probe import bare_probe, earlier_probes, probe
 from enbanc.wire.link import Offer
 
 
@@ -19,6 +19,7 @@ def offers_of(model: Model, coordinators: int) -> list[Offer]:
             successor="" if each is model else model.fingerprint,
             bare_probe=bare_probe(each) if each.vocabulary.splitter else "",
             unportable=model.unportable,
+            earlier_probes=earlier_probes(each),
         )
         for each in (model, *model.formers)
     ]

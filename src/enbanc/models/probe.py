@@ -1,6 +1,7 @@
 """Fixed prefixes whose scores show whether two servers really compute the same model."""
 
 import hashlib
+from itertools import combinations, islice
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from enbanc.models.base import Model
 _LENGTHS = (1, 2, 3, 5, 13, 24)
 _ENTRIES = 1024
 _HANDLE = 0
+_MOST_EARLIER = 7
 
 
 def probe(model: Model) -> str:
@@ -20,7 +22,14 @@ def probe(model: Model) -> str:
 
 def bare_probe(model: Model) -> str:
     """The same with no token banned, which holds even if an ordinary token is made to end a text."""
-    return _digest(model, _LENGTHS, _ENTRIES, bans=False)
+    return _digest(model, _LENGTHS, _ENTRIES, ())
+
+
+def earlier_probes(model: Model) -> tuple[str, ...]:
+    """What it was before any ordinary tokens were made to end a text, the fewest first."""
+    banned, ends = model.vocabulary.banned, model.vocabulary.more_eos
+    fewer = (each for size in reversed(range(len(ends))) for each in combinations(ends, size))
+    return tuple(_digest(model, _LENGTHS, _ENTRIES, banned + each) for each in islice(fewer, _MOST_EARLIER))
 
 
 def short_probe(model: Model) -> str:
@@ -34,7 +43,7 @@ def probe_text(model: Model) -> I32:
     return (260 + 37 * (places % 11) ** 2) % model.vocabulary.size
 
 
-def _digest(model: Model, lengths: tuple[int, ...], entries: int, *, bans: bool = True) -> str:
+def _digest(model: Model, lengths: tuple[int, ...], entries: int, bans: tuple[int, ...] | None = None) -> str:
     vocabulary = model.vocabulary
     tokens = probe_text(model)[: max(lengths)]
     asks = np.zeros(len(lengths), ASK)
@@ -44,7 +53,7 @@ def _digest(model: Model, lengths: tuple[int, ...], entries: int, *, bans: bool 
     asks["k"] = min(entries, vocabulary.size)
     asks["top_p"] = 1 << 16
     # A digest is pinned to the fingerprint for life, so it must not depend on which tokens may end a text.
-    banned = tuple(sorted(vocabulary.banned + vocabulary.more_eos)) if bans else ()
+    banned = tuple(sorted(vocabulary.banned + vocabulary.more_eos if bans is None else bans))
     try:
         lists = with_bans(model, banned).score(Batch(tokens, asks))
         return hashlib.sha256(lists.entries[: lists.ends[-1]].astype("<i8").tobytes()).hexdigest()[:32]

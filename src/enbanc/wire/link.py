@@ -48,6 +48,8 @@ class Offer(msgspec.Struct, frozen=True):
     """As `probe` but with no token banned, if an edit to the folder's conventions could change the bans."""
     unportable: Annotated[str, Meta(max_length=1024)] = ""
     """Why other processors would give other scores, if so. It then enters no roster for the first time."""
+    earlier_probes: Annotated[tuple[_Name, ...], Meta(max_length=64)] = ()
+    """What `probe` was while fewer tokens ended a text, in case a release with no `bare_probe` pinned it."""
 
 
 _Offers = Annotated[list[Offer], Meta(max_length=2 * MAX_MODELS)]

@@ -586,13 +586,17 @@ class Downlink(Channel[FromWorker]):
             self._errand = asyncio.create_task(errand)
 
     async def _compare(self, claim: _Claim, *, pin: bool) -> None:
-        links, (firm, _, model, probe, successor) = self._links, claim
+        links, (firm, server, model, probe, successor) = self._links, claim
         offers = self.hello.offers if self.hello else []
         aliases = [x.model for x in offers if x.successor == successor]
-        bare = next((x.bare_probe for x in offers if self._claim(x) == claim), "")
+        own = ((x.bare_probe, x.earlier_probes) for x in offers if self._claim(x) == claim)
+        bare, earlier = next(own, ("", ()))
         try:
+            probe = await links.trust.as_pinned(firm, model, probe, earlier)
             if pin:
-                links.probes[claim] = await links.trust.pin(*claim, aliases, bare)
+                links.probes[claim] = await links.trust.pin(
+                    firm, server, model, probe, successor, aliases, bare
+                )
                 self._compared = {other: same for other, same in self._compared.items() if other[2] != model}
             else:
                 self._compared[claim] = await links.trust.would_pin(

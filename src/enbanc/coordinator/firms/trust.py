@@ -89,6 +89,11 @@ class Trust:
         probe = await self._unless_known(firm, model, probe, bare_probe)
         return await _matches(first_seen, firm, model, probe, successor, aliases)
 
+    async def as_pinned(self, firm: str, model: str, probe: str, earlier: Collection[str]) -> str:
+        """`probe`, unless the same scores were pinned as one of those `earlier` digests."""
+        pinned = await self._store.registry.get(f"probe/{firm}/{model}") if earlier else None
+        return next((each for each in earlier if each.encode() == pinned), probe)
+
     async def _unless_known(self, firm: str, model: str, probe: str, bare_probe: str) -> str:
         """`probe` follows the folder's bans, so it is waived for a `bare_probe` that came with it."""
         known = bare_probe and await self._store.registry.get(f"bare-probe/{firm}/{model}")
