@@ -6,9 +6,11 @@
 
 **Fix.** An offer also has a digest with no bans. It is pinned when the usual one matches, and from then on stands in for it. The usual one stays, since coordinators of 0.4 compare it. Such a model's fingerprint now covers only how text is split, and it still answers to its former one.
 
-**Test.** `test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_change`. Four small models had every fingerprint and probe digest that 988ffa1c gave them.
+For a digest that 0.4 pinned, an offer also has those that its scores give with fewer of its further EOS banned. One of them must match, so nothing is waived. It has up to seven, which is every choice among three.
 
-**Cost.** Six more probes at loading.
+**Tests.** `test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_change` and `test_a_digest_from_before_a_token_was_made_an_end_still_seats_it`. Four small models had every fingerprint and probe digest that 988ffa1c gave them.
 
-**Open.** A server must be seated once by this release before the edit. A roster that has the former fingerprint names the template too, so that firm must first roll out the present one. Undoing the edit seats it again.
-What 0.4 stored are digests over the old conventions, which a server cannot compute once they are edited. Waiving them would seat a model that nothing has compared, so no fix was tried. `test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions` is expected to fail.
+**Cost.** Six more probes at loading, and six for each of those digests.
+
+**Open.** A roster that has the former fingerprint of a model with no EOS in `config.json` names the template too, so that firm must first roll out the present one. Undoing the edit seats it again.
+A server cannot compute that fingerprint once the old template is gone, and waiving it would seat weights that nothing has compared, so no fix was tried for this part. That case of `test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions` is expected to fail.

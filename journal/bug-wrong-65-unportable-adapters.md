@@ -6,10 +6,14 @@
 
 **Fix.** The model's offer carries the reason. The gateway and `enbanc up` put it in no roster unless one has had it for that firm, and a first `worker join` refuses it.
 
-**Tests.** `test_a_model_whose_scores_follow_the_processor_gets_no_new_seat` and `test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check`.
+An existing seat names weights that no file held. So the first load now writes them into the adapter's folder, and later loads use them. The file's name is a digest of the base, ranks and scales, so no other base gets them. With MKL and PyTorch held to older instructions, a tiny PiSSA and a tiny OLoRA adapter each had another fingerprint without the file, and their own with it.
 
-**Rejected.** Refusing to load it would strand the sessions and audits of rosters that have it. A factorisation of our own would give those rosters other scores.
+**Cost.** Four bytes of disk for each adapted weight, which is about 28 GB if all of a 7B model is adapted, and one more reading of the base at each load. If the first load of a shared folder is on another kind of processor, the seated server is refused until the file is deleted.
 
-**Open.** A firm that has such a seat keeps it until it rolls out a merged model. The roster names weights that only one kind of processor computes and no file holds, so no loader can give them elsewhere. Writing them into the firm's folder at the first load was considered and not tried. `test_a_seated_pissa_adapter_is_the_same_model_on_another_processor` is expected to fail.
+**Tests.** `test_a_seated_pissa_adapter_is_the_same_model_on_another_processor`, `test_a_model_whose_scores_follow_the_processor_gets_no_new_seat` and `test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check`.
+
+**Rejected.** Refusing to load it would strand the sessions and audits of rosters that have it. A factorisation of our own would give those rosters other scores. Keeping only the small factors leaves their product to each processor.
+
+**Open.** A folder that is never writable, or lacks the room, gets no file. The load logs that and goes on, since a refusal would strand the roster. That case of the first test is expected to fail.
 
 **Limit.** A worker or gateway of 0.4 does not know the reason.

@@ -430,6 +430,8 @@ The README's known issues say which are still open.
 - [WRONG-75: a faulty process loaded a failed model again, and its wrong scores were pinned](bug-wrong-75-reloaded-spare.md)
 - [WRONG-76: twins took a convicted server's states again](bug-wrong-76-states-of-the-accused.md)
 - [WRONG-79: a faulty server could end without telling its twins](bug-wrong-79-silent-exits.md)
+- [WRONG-80: scores made from a convicted server's states outlived the dispute](bug-wrong-80-scores-from-a-twins-states.md)
+- [WRONG-81: a twin that heard late passed a convicted server's states on](bug-wrong-81-states-passed-on.md)
 - [WRONG-62: a stop after an added sentence dropped others](bug-wrong-62-added-sentence.md)
 - [WRONG-71: a stopped revision doubled or dropped a sentence that moved within another](bug-wrong-71-moved-within-another.md)
 - [WRONG-74: an item's number disguised a move in a stopped revision](bug-wrong-74-numbered-items.md)

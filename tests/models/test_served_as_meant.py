@@ -2,6 +2,7 @@
 
 import json
 import os
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -111,11 +112,17 @@ def test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check(tmp
     assert all("Merge it" in offer.unportable for offer in offers_of(load_model(tmp_path / "adapter"), 1))
 
 
+UNKEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-65: nothing keeps its residuals")
+
+
 @pytest.mark.heavy
-def test_a_seated_pissa_adapter_is_the_same_model_on_another_processor(tmp_path, monkeypatch):
+@pytest.mark.parametrize("writable", [True, pytest.param(False, marks=UNKEPT)])
+def test_a_seated_pissa_adapter_is_the_same_model_on_another_processor(tmp_path, monkeypatch, writable):
     torch = pytest.importorskip("torch")
     pytest.importorskip("peft")
     save_adapter(tmp_path, init_lora_weights="pissa", sizes={"initializer_range": 0.1})
+    if not writable:
+        monkeypatch.setattr("enbanc.models.hf.residuals.save_file", Mock(side_effect=PermissionError))
     seated, svd = load_model(tmp_path / "adapter").fingerprint, torch.linalg.svd
 
     def rounded_otherwise(matrix, **options):
