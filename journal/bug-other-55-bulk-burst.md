@@ -11,7 +11,7 @@
 **Test.** `test_beside_a_lawyer_only_far_shorter_bulk_prompts_join_one_that_awaits_room`.
 
 **Left.** Up to 16 that began before the first lawyer came can still be read together. That was not run.
-The tester's script and its control each passed one run and failed another, with bursts that began with no room coming free.
+The tester's script passes since [OTHER-57](bug-other-57-unsure-speed.md) was fixed too.
 
 **What failed.** Letting any shorter one join: lengths that differed by a few tokens still let four in.
 

@@ -158,3 +158,12 @@ def test_beside_a_lawyer_only_far_shorter_bulk_prompts_join_one_that_awaits_room
     line, running = rows(range(18, 19), "clerk", tier=Tier.BULK), [*lawyer, replace(first, owner="c")]
     gate.waiters.renew(0, rest + line, to_the_end=True)
     assert gate.review(0, running, readers, (), lambda _: True, {first.id}).start == line
+
+
+def test_bulk_work_keeps_to_its_share_while_the_servers_are_unsure_of_their_speed() -> None:
+    gate, lawyer = Model().gate, rows(range(1, 2), owner="c")
+    first, *rest = (replace(each, unread=3900) for each in rows(range(2, 18), tier=Tier.BULK))
+    gate.waiters.renew(0, [first, *rest], to_the_end=True)
+    assert gate.review(0, lawyer, [Reader("f", 0, 0, 4e-4)], (), lambda _: True).start == [first]
+    running = [*lawyer, replace(first, owner="c")]
+    assert gate.review(0.25, running, [Reader("f", 0, 0, 0)], (), lambda _: True).start == []

@@ -39,7 +39,7 @@ class Reader(NamedTuple):
     read: int
     """Tokens of short prompts, since it started."""
     token_s: float
-    """0 if it has not measured that yet."""
+    """0 if it cannot tell, because it is new or its latest passes were all alike."""
 
 
 class Forecast:
@@ -57,7 +57,8 @@ class Forecast:
         self._read_s: dict[str, float] = {}
         self._token_s: dict[str, float] = {}
         """By firm: the time of all its servers together."""
-        self._counts: dict[tuple[str, int], int] = {}
+        self._readers: dict[tuple[str, int], Reader] = {}
+        """As last seen, with the last speed that each could tell."""
         self._fewest_servers = 0
 
     @property
@@ -109,12 +110,13 @@ class Forecast:
 
     def note_readers(self, readers: Iterable[Reader], passed_s: float) -> float:
         """Take in every server that is at work. Returns how long the slowest firm has read meanwhile."""
-        before, self._counts = self._counts, {}
+        before, self._readers = self._readers, {}
         read, times_s = defaultdict[str, int](int), defaultdict[str, list[float]](list)
-        for firm, server, count, token_s in readers:
-            read[firm] += max(count - before.get((firm, server), count), 0)
-            times_s[firm].append(token_s)
-            self._counts[firm, server] = count
+        for reader in readers:
+            then = before.get(at := (reader.firm, reader.server), reader)
+            self._readers[at] = reader._replace(token_s=reader.token_s or then.token_s)
+            read[reader.firm] += max(reader.read - then.read, 0)
+            times_s[reader.firm].append(self._readers[at].token_s)
         self._fewest_servers = min(map(len, times_s.values()), default=0)
         self._token_s = {firm: _together(each) for firm, each in times_s.items() if any(each)}
         fading = math.exp(-passed_s / _PAST_S)
