@@ -564,6 +564,7 @@ The README's known issues say which are still open.
 - [WRONG-78: a busy firm's lawyers were told a third of their wait](bug-wrong-78-busy-firm.md)
 - [STOP-83: after ten one-token sessions, new ones got 500](bug-stop-83-no-length.md)
 - [OTHER-55: bulk prompts that had awaited room were all read at once](bug-other-55-bulk-burst.md)
+- [OTHER-57: bulk work had no limit on reading while the servers were unsure of their speed](bug-other-57-unsure-speed.md)
 - [OTHER-45: reading a lone contract raises NothingCommitted](bug-other-45-reading-pages.md)
 - [OTHER-46: damage that takes Prometheus's key clears StoreDamaged](bug-other-46-lost-scrape-key.md)
 - [LOSS-59: a node kept a rival timeline's log in its archive](bug-loss-59-rival-log.md)
