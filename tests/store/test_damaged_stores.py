@@ -197,6 +197,17 @@ async def test_a_lost_trigger_is_named_and_makes_no_deletion_a_lie(
         assert not await restored.database.read("SELECT 1 FROM file_pieces")
 
 
+@pytest.mark.heavy
+@pytest.mark.parametrize("address", ["own"], indirect=True)
+async def test_a_lost_trigger_that_makes_checksums_is_named(store: Store, address: str) -> None:
+    if await store.database.read("SELECT 1 WHERE current_setting('data_checksums') = 'on'"):
+        pytest.skip("this server needs none")
+    await store.database.define(["DROP TRIGGER make_files_checksum ON files"])
+    assert await repair.check(address) == [("database", "trigger make_files_checksum")]
+    with pytest.raises(Damaged, match="make_files_checksum"):
+        await open_store(address)
+
+
 def after_a_crash(store: Path, folder: Path, flipped: int | None) -> Path:
     folder.mkdir()
     for suffix in "", "-wal", "-lock":

@@ -183,7 +183,7 @@ async def test_a_result_file_that_has_lost_lines_with_their_entries_is_not_serve
     batch, database = await desk.run([line("a"), line("b")]), desk.rig.store.database
     for table in "batch_results", "inventory":
         await database.write(f"DELETE FROM {table} WHERE id = $1", f"{batch.id}00002")
-    await desk.user.call("GET", f"/v1/files/{batch.output_file_id}/content", 503)
+    await desk.user.call("GET", f"/v1/files/{batch.output_file_id}/content", 410)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-52: it is the size that the file had")

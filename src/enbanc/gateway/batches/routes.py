@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
 
+import structlog
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -183,7 +184,8 @@ async def _parts(gateway: Gateway, file: FileRecord) -> AsyncIterator[bytes]:
                 count += 1
                 yield line
     if count < file.requests and await store.files.get(file.id):
-        raise Damaged(f"{file.id} has lost lines, together with their entries in the inventory")
+        structlog.get_logger().error("a result file has lost lines that no repair can find", file=file.id)
+        raise ApiError(410, "results_lost", "lines of this file are lost; its sessions are in your history")
 
 
 async def _writer(request: web.Request) -> User:
