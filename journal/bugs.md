@@ -591,3 +591,5 @@ The README's known issues say which are still open.
 - [LEAK-77 and OTHER-56: more mistyped Hides were dropped, and prose passed for one](bug-leak-77-mistyped-hides.md)
 - [STOP-84: a sound heir condemned itself after its primary's catalogue went blank](bug-stop-84-overtaken-check.md)
 - [STOP-85: a first change of members never began if the address already had the new list](bug-stop-85-new-list-in-the-address.md)
+- [STOP-86: lost triggers that make checksums went unnoticed](bug-stop-86-lost-makers.md)
+- [OTHER-58: a short result file asked for a repair that cannot help](bug-other-58-short-result-file.md)
