@@ -487,6 +487,7 @@ The README's known issues say which are still open.
 - [LEAK-70: a blank page dropped a Hide that was made in a sibling](bug-leak-70-lost-kin.md)
 - [LEAK-72: Hides missed their kin in drafts that 0.4.0 saved](bug-leak-72-old-kin.md)
 - [LEAK-73: two blank pages dropped a sibling's Hide](bug-leak-73-unread-kin.md)
+- [LEAK-78: a Hide stopped binding an old draft's children once that draft was deleted](bug-leak-78-deleted-old-parent.md)
 - [LEAK-60: a cancelled batch sent its waiting lines while it masked a long one](bug-leak-60-late-cancel.md)
 - [STOP-29: a half-fetched timeline hid a whole log](bug-stop-29-half-fetched-timeline.md)
 - [STOP-30: a clean restart beside a bad disk stopped the store](bug-stop-30-clean-restart.md)

@@ -303,6 +303,13 @@ async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(offic
         )
 
 
+async def test_a_hide_binds_an_old_drafts_children_once_it_is_deleted(office: Office) -> None:
+    child = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
+    await office.user.create(ELK, parent=root, mask=HIDE)
+    await office.delete(root)
+    assert "elk" not in await office.sent(ELK, parent=child)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-72: the upgrade gives it no origin")
 async def test_a_hide_that_an_older_release_saved_binds_its_kin(office: Office) -> None:
     root = await office.user.create(ELK)

@@ -95,7 +95,7 @@ class Sources:
         choices.require_few(
             sum(len(x.scopes) + len(x.hidden) + len(x.released) for x in self.lines.values()) // _LINES_A_TERM
         )
-        if max(len(self.scopes), len(self.origins)) >= _MOST_SCOPES:
+        if max(len(self.scopes), len(self.origins) // 2) >= _MOST_SCOPES:  # A first draft has two.
             message = (
                 f"a session can descend from {_MOST_SCOPES:,} matters or first drafts; send its text anew"
             )

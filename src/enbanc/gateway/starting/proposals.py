@@ -44,7 +44,7 @@ _GIVE_UP_AFTER = 200_000
 """Tokens past the limit."""
 _EXPIRE_EVERY_S = 2.0
 _OLDEST = 20
-"""Of an old continuation's ancestors, so many become origins."""
+"""Of an old continuation and its ancestors, so many become origins."""
 
 
 class Draft(NamedTuple):
@@ -155,13 +155,13 @@ class Drafts:
 
     async def _origins(self, session: Session) -> set[str]:
         """Of one that has none saved: a first draft, or a continuation from before schema 8."""
-        first, ancestors = session, list[str]()
+        first, line = session, [session.id]
         while first.parent:
-            ancestors.append(first.parent)
+            line.append(first.parent)
             if not (parent := await self._store.sessions.get(first.parent, Detail.TEXT)):
                 break
             first = parent
-        return {origin_of(session), origin_of(first), *map(origin_at, ancestors[-_OLDEST:])}
+        return {origin_of(session), origin_of(first), *map(origin_at, line[-_OLDEST:])}
 
     def _resolve(
         self, user: User, request: SessionRequest, entry: Entry, to_mask: bool
