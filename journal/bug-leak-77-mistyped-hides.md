@@ -10,4 +10,6 @@
 
 **Tests.** `test_a_mistyped_hide_bars_later_lines_and_prose_does_not`, and two more cases of `test_a_hide_that_is_not_understood_bars_its_matters_lines`.
 
+**What failed (LEAK-79).** The first form missed `mask_hide` and `alsoHide`, which a tester found. The word may now end a name, and that test has both.
+
 **Limits.** A field with quite another name is not known as a Hide.

@@ -35,11 +35,12 @@ from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
 _HIDE = re.compile(
-    rb"""[Hh](?i:ide) (?: (?<=[^\w\s]....) | (?<=[{,]\s....) ) s?\s? [^\w\s]{0,6} \s{0,20} [:\[]
+    rb"""[Hh](?i:ide) (?: (?<=[^A-Za-z\s]....) | (?<=[a-z]H...) | (?<=[{,]\s....) )
+           s?\s? [^\w\s]{0,6} \s{0,20} [:\[]
          | "mask" \s{0,9} : \s{0,9} \[""",
     re.VERBOSE,
 )
-"""That word as a field's name, however it was mistyped by hand, or a list in place of a mask."""
+"""That word as the end of a field's name, however it was mistyped by hand, or a list in place of a mask."""
 _MATTER = re.compile(rb'"mat+er', re.IGNORECASE)
 _SOURCE = re.compile(rb'"(?:id|previous_response_id)"\s*:\s*"(\w{24,70})"')
 _NO_MATTER = "none"
