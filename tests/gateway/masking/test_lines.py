@@ -86,12 +86,13 @@ async def test_a_hide_reaches_the_sources_and_siblings_that_wait(
         {"mask": True, **HIDE},
         {"mask": [HIDE]},
         {"mask": ["elk"]},
+        {"mask": {" hide": ["elk"]}},
         {"mask_hide": ["elk"]},
         {"mask": {"alsoHide": ["elk"]}},
         {"mask": {"Hides": ["elk"]}},
         {"mask": HIDE, "matter": "\ud83d"},
     ],
-    ids=["extra_body", "beside", "list", "terms", "snake", "camel", "plural", "half a character"],
+    ids=["extra_body", "beside", "list", "terms", "space", "snake", "camel", "plural", "half a character"],
 )
 async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
     office: Office, slip: dict[str, Any]

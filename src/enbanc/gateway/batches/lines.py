@@ -35,7 +35,7 @@ from enbanc.store.tables.scopes import matter_key
 
 _LONGEST_ID = 512
 _HIDE = re.compile(
-    rb"""[Hh](?i:ide) (?: (?<=[^A-Za-z\s]....) | (?<=[a-z]H...) | (?<=[{,]\s....) )
+    rb"""[Hh](?i:ide) (?: (?<=[^A-Za-z\s]....) | (?<=[a-z]H...) | (?<=[{,"]\s....) )
            s?\s? [^\w\s]{0,6} \s{0,20} [:\[]
          | "mask" \s{0,9} : \s{0,9} \[""",
     re.VERBOSE,
