@@ -34,10 +34,12 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable
     """
     clusters: list[Cluster] = []
 
-    def start(conditions: Conditions | None = None, *options: str, queue: bool = True) -> Cluster:
+    def start(
+        conditions: Conditions | None = None, *options: str, queue: bool = True, gateway: str = ""
+    ) -> Cluster:
         directory = tmp_path_factory.mktemp("cluster")
-        if not queue:
-            (directory / "gateway.toml").write_text("speed_floor = 0\n")
+        if settings := "speed_floor = 0\n" * (not queue) + gateway:
+            (directory / "gateway.toml").write_text(settings)
         clusters.append(Cluster(directory, conditions or plain(3), options))
         return clusters[-1].start()
 

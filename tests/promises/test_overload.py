@@ -49,16 +49,23 @@ async def all_wait(user: Witness, transcripts: Sequence[Transcript]) -> bool:
 async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overload(
     start_cluster: Callable[..., Cluster],
 ) -> None:
-    cluster = start_cluster(SLOW, "--gateways", "2", "--coordinators", "2")
+    no_flood = "user_share = 1.0\n"  # One key stands for all the lawyers.
+    cluster = start_cluster(SLOW, "--gateways", "2", "--coordinators", "2", gateway=no_flood)
     async with Witness(cluster) as user, asyncio.timeout(PATIENCE_S):
-        bulk = await user.begin([request(number, max_tokens=300, service_tier="flex") for number in range(3)])
-        await until(lambda: all(each.tokens for each in bulk))
+        bulk: list[Transcript] = []
         lawyers: list[Transcript] = []
-        seeds = itertools.count(10)
+        seeds = itertools.count()
 
         async def overload(waiters: int) -> None:
-            """The queue drains while the test does other things, so it is filled again before the faults."""
-            while not (lawyers and await all_wait(user, bulk + lawyers[-waiters:])):
+            """The queue drains while the test does other things, so it is filled again before the faults.
+
+            Bulk work that has ended meanwhile is replaced, so that three always wait in mid-text.
+            """
+            while not (lawyers and await all_wait(user, bulk[-3:] + lawyers[-waiters:])):
+                if not bulk or any([(await user.session(x))["finish_reason"] for x in bulk[-3:]]):
+                    bodies = [request(next(seeds), max_tokens=300, service_tier="flex") for _ in range(3)]
+                    bulk.extend(await user.begin(bodies))
+                    await until(lambda: all(each.tokens for each in bulk[-3:]))
                 lawyers.extend(await user.begin([request(next(seeds)) for _ in range(5)]))
 
         await overload(20)
@@ -70,7 +77,7 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         await overload(18)
         await user.hang_up()
         await asyncio.gather(*(asyncio.to_thread(cluster.kill, x) for x in ("coordinator-0", "gateway-1")))
-        assert await all_wait(user, bulk + lawyers[-1:]), "the overload ended before the crash"
+        assert await all_wait(user, bulk[-3:] + lawyers[-1:]), "the overload ended before the crash"
         cluster.crash()
     cluster.start()
     async with Witness(cluster) as user:
