@@ -594,3 +594,5 @@ The README's known issues say which are still open.
 - [STOP-85: a first change of members never began if the address already had the new list](bug-stop-85-new-list-in-the-address.md)
 - [STOP-86: lost triggers that make checksums went unnoticed](bug-stop-86-lost-makers.md)
 - [OTHER-58: a short result file asked for a repair that cannot help](bug-other-58-short-result-file.md)
+- [LEAK-74: a company's first word stayed readable in plain statements](bug-leak-74-first-word-in-statements.md)
+- [LEAK-75: deleting two sources at once stranded a prefill's holder](bug-leak-75-stranded-holder.md)

@@ -202,6 +202,24 @@ async def test_with_no_matter_a_prefills_hide_lasts_as_long_as_its_sources(offic
     assert await is_all_erased(store)
 
 
+async def test_a_prefills_hide_goes_with_two_sources_that_are_deleted_at_once(
+    office: Office, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sessions, both = office.rig.store.sessions, asyncio.Barrier(2)
+    first, second = [await office.user.create(text, mask=True) for text in ("One", "Two")]
+    await office.prefill(ELK, parent=first, mask_like=second, mask={"hide": ["elk"]})
+    real = type(sessions).going_with
+
+    async def together(*arguments: Any) -> list[str]:
+        found = await real(*arguments)
+        await both.wait()
+        return found
+
+    monkeypatch.setattr(type(sessions), "going_with", together)
+    await asyncio.gather(office.delete(first), office.delete(second))
+    assert await is_all_erased(office.rig.store)
+
+
 async def test_a_prefill_that_she_deletes_takes_its_hide_along(office: Office) -> None:
     await office.delete(await office.prefill(ELK, **HIDING))
     assert await is_all_erased(office.rig.store)

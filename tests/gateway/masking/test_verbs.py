@@ -67,6 +67,12 @@ async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) 
         assert "Fund" not in await sent(rig, f"{DEED}Fund Quillon{rest}")
 
 
+async def test_a_statement_is_no_instruction_whatever_stands_before_its_verb(rig: Rig) -> None:
+    for rest in " further agrees to pay", " today announced a loss", "'s board met", " and its lenders agree":
+        for word in "Spark", "Drive", "Engage":
+            assert word not in await sent(rig, f"Quillon Ltd is the parent. {word} Quillon{rest}.")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-54: nothing tells it from an instruction")
 async def test_a_name_that_reads_just_as_an_instruction_is_hidden_whole(rig: Rig) -> None:
     assert "Spark" not in await sent(rig, DEED + "Spark Quillon to pay the rent")

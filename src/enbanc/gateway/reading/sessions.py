@@ -109,13 +109,18 @@ class SessionService:
 
     async def delete(self, session_id: str) -> None:
         """Erase a session, whoever owns it. What goes with it goes first, so that a retry finds the rest."""
-        await deleters.note_owner(self._store.database, session_id)
-        for unlisted in await self._store.sessions.going_with(session_id):
-            await self._store.sessions.delete(unlisted)
-            self.closed(unlisted, deleted=True)
+        owner = await deleters.note_owner(self._store.database, session_id)
+        await self._erase(await self._store.sessions.going_with(session_id))
         if not await self._store.sessions.delete(session_id):
             raise no_such_session()
         self.closed(session_id, deleted=True)
+        if owner:
+            await self._erase(await self._store.sessions.left_by(owner, session_id))
+
+    async def _erase(self, unlisted: list[str]) -> None:
+        for name in unlisted:
+            await self._store.sessions.delete(name)
+            self.closed(name, deleted=True)
 
     @asynccontextmanager
     async def follow(

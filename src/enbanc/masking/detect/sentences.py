@@ -22,6 +22,8 @@ _MAIN_CLAUSE = re.compile(
     r"(?:'s?)? (?=[^(])((?:(?!\b(?:after|because|before|if|once|that|unless|until|wh\w+)\b)[^.;:\n]){0,200})"
 )
 """What follows an instruction's object. A name that stands alone, or before a comma or bracket, has none."""
+_PREPOSITION = re.compile(r"\b(?:against|as|at|by|for|from|in|into|on|to|under|with|within)\b")
+"""A statement has its verb, or more of its subject, before one. The word after a possessive is a noun."""
 _AFTER_AN_OBJECT = re.compile(r" (?:against|for|from|into|until|within) ")
 _UNBOUND = listed("allow assume clarify confirm deny ensure give let say specify stipulate suppose")
 """Verbs after which a name may have a verb of its own, or what looks like one: Give Acme Ltd rights."""
@@ -108,7 +110,10 @@ def may_be_command(reading: Reading, first: Word, end: int) -> bool:
 def _reads_as_a_command(reading: Reading, first: Word, end: int) -> bool:
     """Beside a name the model takes any word for part of it. Apart from that, it tells Shell from Ban."""
     rest = _MAIN_CLAUSE.match(reading.text, end)
-    if not rest or has_a_verb_next(reading, end) or not _FINITE.isdisjoint(rest[1].split()):
+    if not rest or not _FINITE.isdisjoint(rest[1].split()):
+        return False
+    words = re.findall("[a-z]+", _PREPOSITION.split(rest[1])[0].lower())[rest[0].startswith("'") :]
+    if {"and", "or"}.intersection(words) or any(map(_is_finite, words)):
         return False
     return reading.apart(first.text, after=("the", "supplier", ".")).chance < _NAMED
 
@@ -116,6 +121,8 @@ def _reads_as_a_command(reading: Reading, first: Word, end: int) -> bool:
 def has_a_verb_next(reading: Reading, end: int) -> bool:
     """Whether one such as "shall" or "pays" follows what ends there."""
     after = re.match(r"\.? ([a-z]+)", reading.flat[end : end + 30])
-    word = after[1] if after else ""
-    is_finite = word in _FINITE or (word and is_inflected(word, "VERB"))
-    return bool(is_finite) and not word.endswith("ing")
+    return bool(after and _is_finite(after[1]))
+
+
+def _is_finite(word: str) -> bool:
+    return (word in _FINITE or is_inflected(word, "VERB")) and not word.endswith("ing")

@@ -29,9 +29,11 @@ async def note(database: Database, user: str) -> None:
     )
 
 
-async def note_owner(database: Database, session: str) -> None:
+async def note_owner(database: Database, session: str) -> str | None:
     for (user,) in await database.read(f"SELECT user_id FROM sessions WHERE {same('id', '$1')}", session):
         await note(database, user)
+        return str(user)
+    return None
 
 
 class Deleters:

@@ -349,16 +349,23 @@ class Sessions:
         else:
             due = f"p.number + 0 < s.number OR p.id LIKE '%{_NAMES_ONLY}'"
             goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND ({due})"
-            held_for = f"""FROM session_scopes AS w CROSS JOIN sessions AS o
-                           WHERE {same("w.session_id", "p.id")}
-                           AND {same("o.id", f"substr(w.scope, {len(_HELD_FOR) + 1})")}"""
-            goes += f" OR (SELECT min(o.id) = s.id AND max(o.id) = s.id {held_for})"
+            goes += f" OR (SELECT min(o.id) = s.id AND max(o.id) = s.id FROM {_sources('p.id')})"
         rows = await self._database.read(
             f"""SELECT p.id FROM sessions AS s CROSS JOIN sessions AS p WHERE {same("s.id", "$1")}
                 AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
             session,
         )
         return [unlisted for (unlisted,) in rows]
+
+    async def left_by(self, user: str, session: str) -> list[str]:
+        """The holders that were kept for a deleted session, and whose other sources have gone meanwhile."""
+        rows = await self._database.read(
+            f"""SELECT p.session_id FROM session_scopes AS p
+                WHERE {same("p.user_id", "$1")} AND {same("p.scope", "$2")}
+                AND NOT EXISTS (SELECT 1 FROM {_sources("p.session_id")})""",
+            *(user, _HELD_FOR + session),
+        )
+        return [name for (name,) in rows]
 
     async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
@@ -505,6 +512,12 @@ def _joining(
                   WHERE {same("s.id", "batch.id")} AND {same("w.session_id", "$1")}"""
     witnessing = Statement(witness, (first,), _ids([each.id for each in siblings]))
     return [Statement(insert, (first,), rows), *[witnessing] * scoped]
+
+
+def _sources(name: str) -> str:
+    """SQL for the sessions `o` that this holder is kept for."""
+    return f"""session_scopes AS w CROSS JOIN sessions AS o WHERE {same("w.session_id", name)}
+               AND {same("o.id", f"substr(w.scope, {len(_HELD_FOR) + 1})")}"""
 
 
 def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:
