@@ -10,4 +10,4 @@
 
 **Test.** `test_a_prefills_hide_goes_with_two_sources_that_are_deleted_at_once`, on both databases.
 
-**Cost and limit.** One more read for each deletion. If the gateway also dies between that write and its look, the holder stays until retention.
+**Cost and limit.** One more read for each deletion. If the gateway or the store also fails between that write and its look, the holder stays until retention.

@@ -147,3 +147,16 @@ Nothing under `chaos/` or `independent/` changed.
 
 Later, `test_a_bad_page_of_a_template_is_not_passed_on_and_is_healed` timed out once on a busy machine. Its logs show that the new store's first backup met the page before the copy did, and that the store healed.
 It and `test_bad_pages_that_hold_no_data…` now spoil the page after that backup, so that only the copy can find it.
+
+## From `9aa7feb4` to `e5cf2406`
+
+A model that wrote none of them read the changed tests of overload, disputes, adapters and the replicated store, and ran none. Other models had read those of masking, turns, restores and archives as they attacked each fix.
+
+| Test | Verdict |
+| --- | --- |
+| `test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overload` | The old form was wrong: bulk work that has ended never queues, so its loop could not end. Why it had ended was not seen, since the logs were gone. The new form had other seeds, and could let the batch end before the crash. Both are mended since. It still replaces bulk work that only sometimes fails to give way, and its key now counts as no flood |
+| `test_another_programs_savepoints_are_ended_before_they_outlast_the_log` | It tolerated the end of an innocent writer in its old case. That is mended since |
+| `test_a_twin_drops_the_states_of_a_server_that_fails_its_probes` | **Weaker in timing.** It wanted the drop by the time that the link returned, and now waits for it |
+| `test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too` | **Slightly weaker.** It no longer wants the firm distrusted exactly once |
+| `test_choices.py`, `test_choice_orders.py` | Looser about references to first drafts, and about Hides that must not hold. `test_lines.py` covers the latter |
+| All others | As strict, or stricter |

@@ -54,7 +54,8 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
     async with Witness(cluster) as user, asyncio.timeout(PATIENCE_S):
         bulk: list[Transcript] = []
         lawyers: list[Transcript] = []
-        seeds = itertools.count()
+        batches: list[str] = []
+        seeds = itertools.chain(range(3), itertools.count(10))
 
         async def overload(waiters: int) -> None:
             """The queue drains while the test does other things, so it is filled again before the faults.
@@ -73,8 +74,9 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         await user.call("POST", f"/v1/sessions/{cancelled.id}/cancel")
         await user.hang_up()
         await user.call("DELETE", f"/v1/sessions/{deleted.id}")
-        batch = await begin_batch(cluster)
-        await overload(18)
+        while not batches or (await user.get(f"/v1/batches/{batches[-1]}"))["status"] != "in_progress":
+            batches.append(await begin_batch(cluster))
+            await overload(18)
         await user.hang_up()
         await asyncio.gather(*(asyncio.to_thread(cluster.kill, x) for x in ("coordinator-0", "gateway-1")))
         assert await all_wait(user, bulk[-3:] + lawyers[-1:]), "the overload ended before the crash"
@@ -85,11 +87,12 @@ async def test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overl
         await user.finish()
         await user.assert_right(bulk + lawyers)
         expected = await asyncio.to_thread(reference, cluster.directory, LINES)
-        assert await texts_of_batch(cluster, batch) == [each["text"] for each in expected]
+        for batch in batches:
+            assert await texts_of_batch(cluster, batch) == [each["text"] for each in expected]
         history = (page := await user.get("/v1/sessions?limit=200"))["data"]
         while page["next"]:
             history += (page := await user.get(f"/v1/sessions?limit=200&before={page['next']}"))["data"]
-        bodies = [*LINES, *(each.body for each in (*bulk, *lawyers, cancelled))]
+        bodies = [*LINES * len(batches), *(each.body for each in (*bulk, *lawyers, cancelled))]
         assert sorted(each["seed"] for each in history) == sorted(body["seed"] for body in bodies)
         view = await user.session(cancelled)
         assert (view["state"], view["count"]) == ("cancelled", 0)

@@ -138,7 +138,7 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
         for _ in range(64):
             if "transactions were ended" in trio.log(primary)[since:]:
                 break
-            with contextlib.suppress(*LOST):  # This may be ended too.
+            with contextlib.suppress(*LOST * (name == "enbanc")):  # It may then be ended too.
                 async with superuser(trio, primary) as writer:
                     end = await writer.fetchval("SELECT (pg_switch_wal() - '0/0')::bigint, txid_current()")
                 await reports(trio, primary, lambda status, end=end: status.position.lsn >= end)

@@ -22,8 +22,7 @@ _MAIN_CLAUSE = re.compile(
     r"(?:'s?)? (?=[^(])((?:(?!\b(?:after|because|before|if|once|that|unless|until|wh\w+)\b)[^.;:\n]){0,200})"
 )
 """What follows an instruction's object. A name that stands alone, or before a comma or bracket, has none."""
-_PREPOSITION = re.compile(r"\b(?:against|as|at|by|for|from|in|into|on|to|under|with|within)\b")
-"""A statement has its verb, or more of its subject, before one. The word after a possessive is a noun."""
+_SURELY_A_NOUN = re.compile(r"(?:\b(?:an?|its|the|their)|'s?) [a-z]+")
 _AFTER_AN_OBJECT = re.compile(r" (?:against|for|from|into|until|within) ")
 _UNBOUND = listed("allow assume clarify confirm deny ensure give let say specify stipulate suppose")
 """Verbs after which a name may have a verb of its own, or what looks like one: Give Acme Ltd rights."""
@@ -112,7 +111,7 @@ def _reads_as_a_command(reading: Reading, first: Word, end: int) -> bool:
     rest = _MAIN_CLAUSE.match(reading.text, end)
     if not rest or not _FINITE.isdisjoint(rest[1].split()):
         return False
-    words = re.findall("[a-z]+", _PREPOSITION.split(rest[1])[0].lower())[rest[0].startswith("'") :]
+    words = re.findall("[a-z]+", _SURELY_A_NOUN.sub("", rest[0].lower()))
     if {"and", "or"}.intersection(words) or any(map(_is_finite, words)):
         return False
     return reading.apart(first.text, after=("the", "supplier", ".")).chance < _NAMED
