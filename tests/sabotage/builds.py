@@ -123,22 +123,32 @@ def store_never_flushes(patch: Patch) -> None:
 def coordinator_accepts_stale_answers(patch: Patch) -> None:
     """A list counts for whichever node now has its number, whatever prefix it was scored for.
 
-    The true list would then contradict it and pause the session, so that second guard goes too.
+    The true list would then contradict it and pause the session, so the guards that compare lists go too.
+    An answer whose shape gives it away is filed soundly, since to refuse it would drop the server's link.
     """
     from enbanc.coordinator.verify import answers
+    from enbanc.coordinator.verify.latecomers import Latecomers
+    from enbanc.forest.errors import ProtocolError
     from enbanc.forest.scores import DIGEST_MASK
 
     take, decode, tables = answers.Answers.take, answers.decode, []
 
     def taking(self: answers.Answers, *arguments: Any) -> Any:
         tables[:] = [self._editor]
-        taken = take(self, *arguments)
+        try:
+            taken = take(self, *arguments)
+        except ProtocolError:
+            tables.clear()
+            taken = take(self, *arguments)
         return taken and taken._replace(contradicted=taken.contradicted[:0])
 
     def renewing(payload: bytes) -> Any:
+        if not tables:
+            return decode(payload)
         (head, scores), (editor,) = decode(payload), tables
         digests = np.append(editor.forest.nodes["digest"], 0).take(scores.nodes, mode="clip") & DIGEST_MASK
         return head._replace(serial=editor.serial - 1), scores._replace(digests=digests)
 
     patch(answers.Answers, "take", taking)
     patch(answers, "decode", renewing)
+    patch(Latecomers, "disputes", lambda *_: {})
