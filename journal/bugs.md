@@ -545,6 +545,7 @@ The README's known issues say which are still open.
 - [OTHER-33: `--forget` cleared no alert, and counters fell](bug-other-33-forget-and-counters.md)
 - [OTHER-34: a test took `isolated` for its right answer](bug-other-34-lost-pages-test.md)
 - [OTHER-34 and 35: an unsteady overload test, and crash tests without admission](bug-other-34-overload-test.md)
+- [OTHER-34: a broken build dropped its own links](bug-other-34-stale-build.md)
 - [OTHER-35: fault tests had been eased](bug-other-35-eased-tests.md)
 - [OTHER-36: the documents contradicted each other, and had lost safeguards](bug-other-36-documents.md)
 - [OTHER-37: a 500 for a huge number, and a wrong `previous_response_id`](bug-other-37-small-wrong-answers.md)
