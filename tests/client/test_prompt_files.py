@@ -33,6 +33,8 @@ ROWS = f'id,prompt,matter\r\n1,{FIRST},Loft\r\n2,"{SECOND}",Loft\r\n'
         ("a.csv", f"Here they are:\r\n\r\n~~~\r\n{ROWS}~~~\r\n\r\n"),
         ("a.csv", f'```\nprompt,id\n{FIRST},1\n"{SECOND}",2\n```,\n'),
         ("a.csv", f'prompt,matter,notes\n{FIRST}\n"{SECOND}",Loft\n'),
+        ("a.csv", f'id,prompt,matter\nA-1,{FIRST}\nA-2,"{SECOND}"\n'),
+        ("a.csv", f"prompt\r\r\n{FIRST}\r\r\n{SECOND}\r\r\n"),
         ("a.txt", f"```text\n{FIRST}\n{SECOND}\n```"),
         ("a.txt", f"\n```\n{FIRST}\n\n{SECOND}\n```\n"),
     ],
@@ -75,6 +77,19 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
         ("a.csv", "prompt,matter\nIf late ,\u00a0the Buyer shall\n", "line 2: the prompt may go on"),
         ("a.csv", "prompt, matter\nIf late, the Buyer shall\n", "line 2: the prompt may go on"),
         ("a.csv", "prompt,matter\nThe Buyer shall,Loft\n\nAsk Ada Quill for more.\n", "line 4: fewer cells"),
+        ("a.csv", "prompt\nThe Buyer\nThe Seller\n\nAsk Ada Quill for more.\n", "line 5 stands apart"),
+        pytest.param(
+            *("a.csv", "prompt\nThe Buyer\nThe Seller\nAsk Ada Quill for more.\n", "line 4"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="WRONG-72: it looks just like a prompt"
+            ),
+        ),
+        ("a.csv", "id,prompt,matter\n1,The Buyer\nshall pay,Quill\n", "line 3: fewer cells"),
+        ("a.tsv", "id\tprompt\tclient\nThe Buyer shall\tQuill\n", "line 2: fewer cells"),
+        ("a.csv", "matter,prompt,client\nLoft,The Buyer\nshall,Quill\n", "line 2: fewer cells"),
+        ("a.txt", "| id | prompt | client |\n1 | The Buyer shall | Quill |\n", "line 2: fewer cells"),
+        ("a.csv", "prompt,matter\nThe Buyer shall,Reed v\nQuill\n", "lines 2 and 3 may be one row"),
+        ("a.csv", "prompt,matter\nThe Buyer\nshall,Loft\n", "lines 2 and 3 may be one row"),
         ("a.txt", "Ada Quill    The Buyer shall\n", "lined up with spaces"),
         ("a.txt", "Client  Prompt\nQuills  The Buyer shall\n", "lined up with spaces"),
         ("a.txt", "Prompts\n\nThe Buyer\nshall\n\nThe Seller\nshall\n", "lines or paragraphs"),

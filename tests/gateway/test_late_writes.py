@@ -172,7 +172,8 @@ async def test_finished_choices_do_not_wait_for_a_silent_store(
 async def test_a_session_that_is_referred_to_often_is_not_read_as_often(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    items = [{"role": "user", "content": "The"}, *[{"id": f"msg_{await rig.user.create()}"}] * 500]
+    await rig.store.sessions.cancel(name := await rig.user.create())
+    items = [{"role": "user", "content": "The"}, *[{"id": f"msg_{name}"}] * 500]
     monkeypatch.setattr(rig.store.sessions, "read", read := AsyncMock(wraps=rig.store.sessions.read))
     await rig.user.call("POST", "/v1/responses", json={"model": "enbanc", "input": items, "background": True})
     assert read.call_count <= 2

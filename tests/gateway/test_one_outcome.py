@@ -153,6 +153,8 @@ async def test_a_response_names_only_the_previous_one_that_it_was_given(rig: Rig
         )
 
     quoted, previous = await respond(input="The elk", mask={"hide": ["elk"]}), await respond(input="The")
+    for each in quoted, previous:
+        await rig.store.sessions.cancel(each["id"])
     said = [{"id": f"msg_{quoted['id']}"}, {"role": "user", "content": "An elk"}]
     for name in previous["id"], None:
         answer = await respond(input=said, previous_response_id=name)

@@ -63,11 +63,26 @@ async def test_a_response_is_a_session_that_can_be_continued(rig: Rig, client: o
 
 
 async def answered(rig: Rig, **fields: object) -> dict:
-    """The session of a response whose text is "shall pay"."""
+    """The session of an ended response whose text is "shall pay"."""
     body = {"model": "enbanc", "background": True, **fields}
     session = (await rig.user.call("POST", "/v1/responses", json=body))["id"]
     await rig.puppet.commit(session, rig.spell("shall pay"))
+    await rig.store.sessions.cancel(session)
     return await rig.user.get(f"/v1/sessions/{session}")
+
+
+@pytest.mark.parametrize("param", ["previous_response_id", "input"])
+async def test_a_response_is_not_continued_while_it_is_written(rig: Rig, param: str) -> None:
+    body = ASK | {"background": True}
+    first = (await rig.user.call("POST", "/v1/responses", json=body))["id"]
+    body[param] = [{"id": f"msg_{first}"}] if param == "input" else first
+    for word in "shall", "pay":
+        assert (await rig.user.call("POST", "/v1/responses", 409, json=body))["error"]["param"] == param
+        await rig.puppet.commit(first, rig.spell(word))
+    assert len(await rig.store.database.read("SELECT 1 FROM sessions")) == 1
+    await rig.user.call("POST", f"/v1/responses/{first}/cancel")
+    later = (await rig.user.call("POST", "/v1/responses", json=body))["id"]
+    assert "shall pay" in (await rig.user.get(f"/v1/sessions/{later}"))["prompt"]
 
 
 @pytest.mark.parametrize("old", ["Old.", "Ol\xadd, e\u0301. \r\n", "Old. "])

@@ -1,6 +1,9 @@
 """What users meet in a store that was restored from a backup and a later state."""
 
+import asyncio
 import contextlib
+import subprocess
+import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -107,6 +110,16 @@ async def test_a_waiting_session_is_not_sent_if_nothing_knows_whether_it_was_wit
         assert [found[name].finish_reason for name in (running, clear, masked)] == [None, ending, ending]
 
 
+@pytest.mark.heavy
+async def test_a_restore_says_how_many_sessions_it_failed(rig: Rig) -> None:
+    running, *_ = [await rig.user.create() for _ in range(3)]
+    await rig.puppet.commit(running, rig.spell("rent"))
+    await backups.back_up(OLD, BACKUP)
+    command = [sys.executable, "-m", "enbanc", "store", "restore", BACKUP, "--store", "new.db"]
+    said = await asyncio.to_thread(subprocess.check_output, [*command, "--revive-deleted"], text=True)
+    assert "\n2 sessions that had no token yet have failed" in said
+
+
 async def test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(rig: Rig) -> None:
     first = await rig.user.create("The heron")
     await backups.back_up(OLD, BACKUP)
@@ -115,9 +128,12 @@ async def test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(
     assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
 
 
-async def test_a_draft_stays_deleted_if_its_kin_hid_a_term_later(rig: Rig) -> None:
+@pytest.mark.parametrize("matter", ["", "Nest"])
+async def test_a_draft_stays_deleted_if_its_kin_hid_a_term_later(rig: Rig, matter: str) -> None:
     first, alternative = [await rig.user.create("The heron", mask=True) for _ in range(2)]
-    await rig.user.create("The heron pays", parent=first, mask=True)
+    await rig.user.create("The heron pays", parent=first, mask=True, matter=matter)
+    if matter:
+        first = await rig.user.create("The heron repairs", parent=first, mask=True, matter=matter)
     await backups.back_up(OLD, BACKUP)
     hiding = await rig.user.create("The heron pays", parent=alternative, mask={"hide": ["heron"]})
     for name in hiding, alternative, first:

@@ -171,6 +171,8 @@ async def test_two_requests_cannot_overfill_a_matter(rig: Rig) -> None:
 
 async def test_what_any_referred_response_hid_stays_hidden(rig: Rig) -> None:
     named = [await rig.user.create(PROMPT, mask={"hide": [term]}) for term in ("elk", "kite")]
+    for name in named:
+        await rig.store.sessions.cancel(name)
     items = [{"id": f"msg_{name}"} for name in named] + [{"role": "user", "content": PROMPT}]
     body = {"model": "enbanc", "input": items, "background": True}
     response = await rig.user.call("POST", "/v1/responses", json=body)

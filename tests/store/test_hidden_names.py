@@ -149,6 +149,8 @@ async def test_a_matters_release_does_not_uncover_what_a_parent_from_elsewhere_m
 async def test_a_quoted_answer_brings_no_release_along(office: Office, by: str) -> None:
     harmless = await office.respond(NAME, matter="Know-how", mask={"release": [NAME]})
     secret = await office.respond(FULL, matter="Rescue", mask=True)
+    for name in harmless, secret:
+        await office.rig.store.sessions.cancel(name)
     given = [{"id": f"msg_{harmless}"}, {"role": "user", "content": FULL}]
     got = await office.got(await office.respond(given, **{by: "Rescue" if by == "matter" else secret}))
     assert "[Party 1] is insolvent" in got and "Quillon" not in got

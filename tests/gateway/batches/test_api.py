@@ -186,8 +186,17 @@ async def test_a_result_file_that_has_lost_lines_with_their_entries_is_not_serve
     await desk.user.call("GET", f"/v1/files/{batch.output_file_id}/content", 410)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-52: it is the size that the file had")
-async def test_a_file_has_its_size_after_a_session_is_deleted(desk: Desk) -> None:
-    file = (await desk.run([line("a")])).output_file_id
-    await desk.user.call("DELETE", f"/v1/sessions/{(await desk.records(file))[0]['response']['body']['id']}")
-    assert (await desk.api.files.retrieve(file)).bytes == len(await desk.content(file))
+@pytest.mark.parametrize(
+    ("address", "url"),
+    [("sqlite", CHAT), ("sqlite", RESPONSES), pytest.param("own", RESPONSES, marks=pytest.mark.heavy)],
+    indirect=["address"],
+)
+async def test_a_file_has_its_size_after_a_session_is_deleted(desk: Desk, url: str) -> None:
+    said = [{"role": "user", "content": "Caf\xe9"}]
+    body = {"messages": said, "n": 2} if url == CHAT else {"input": said}
+    batch = await desk.run([b"\n", *(line(name, url, **body) for name in "abc"), b"bad"], url)
+    for record in (await desk.records(batch.output_file_id))[::2]:
+        await desk.user.call("DELETE", f"/v1/sessions/{record['response']['body']['id']}")
+    listed = {file.id: file.bytes async for file in desk.api.files.list()}
+    for file in batch.input_file_id, batch.output_file_id, batch.error_file_id:
+        assert (await desk.api.files.retrieve(file)).bytes == listed[file] == len(await desk.content(file))

@@ -348,6 +348,17 @@ async def test_cancelling_a_response_withdraws_the_prefill_of_its_text(
     assert await office.failed(prefill) == [True]
 
 
+@pytest.mark.parametrize("how", ["cancel", "delete its file", "delete an unused file"])
+async def test_stopping_a_batch_withdraws_her_prefills_that_wait(office: Office, how: str) -> None:
+    prefill, batch = await office.prefill(ELK), await office.submit([line("a", prompt=ELK)])
+    if how == "cancel":
+        await office.api.batches.cancel(batch.id)
+    else:
+        unused = await office.upload([line("b")])
+        await office.api.files.delete(unused if "unused" in how else batch.input_file_id)
+    assert await office.failed(prefill) == ["unused" not in how]
+
+
 async def test_a_request_under_way_heeds_a_hide_in_a_branch(
     office: Office, monkeypatch: pytest.MonkeyPatch
 ) -> None:

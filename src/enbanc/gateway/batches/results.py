@@ -19,6 +19,7 @@ from enbanc.gateway.openai import responses
 from enbanc.gateway.openai.answers import Answer, ChatAnswer
 from enbanc.gateway.openai.running import Indexed
 from enbanc.gateway.openai.shapes import MODEL, Choices, Usage
+from enbanc.store import Store
 from enbanc.store.tables import batch_ids
 from enbanc.store.tables.batches import BatchRecord, LineResult, StopReason
 
@@ -64,6 +65,17 @@ async def render(
                 result = lines.failed(result, error)
         line = _line(batch, result, body)
         yield replace(result, size=len(line)), line
+
+
+async def growth(store: Store, batch: BatchRecord) -> int:
+    """The bytes that its output file has gained, or lost, by lines whose sessions were deleted."""
+    gained, deleted = 0, await store.batches.deleted_sessions(batch.id, id_prefix(batch))
+    if places := [batch_ids.place_of(name) for name in deleted]:
+        async for page in store.batches.results(batch.id, min(places), max(places)):
+            for result in page:
+                if not (result.failure or deleted.isdisjoint(sessions_of(batch, result))):
+                    gained += len(_line(batch, lines.failed(result, lines.deleted()), None)) - result.size
+    return gained
 
 
 async def _read(gateway: Gateway, ids: list[str]) -> AsyncIterator[_Written | None]:

@@ -29,7 +29,7 @@ from enbanc.gateway.context import (
 )
 from enbanc.gateway.http.replies import ApiError, reply
 from enbanc.gateway.limits.shares import visit
-from enbanc.store import Damaged, StoreError, User
+from enbanc.store import Damaged, Store, StoreError, User
 from enbanc.store.tables import batch_ids
 from enbanc.store.tables.accounts import key_id
 from enbanc.store.tables.batches import MOST_OPEN, BatchOrder, BatchRecord
@@ -63,13 +63,15 @@ async def list_files(request: web.Request) -> web.Response:
         if last is None:
             raise _no_such("file", "after")
         files = [each for each in files if (each.rank < last if order == "asc" else each.rank > last)]
-    views = [shapes.file_view(each) for each in files if purpose in (None, each.purpose)]
-    return reply(shapes.FileList(**_page(views, limit)))
+    files = [each for each in files if purpose in (None, each.purpose)]
+    return reply(shapes.FileList(**_page(await _views(store, files[: limit + 1]), limit)))
 
 
 @routes.get(_FILE)
 async def retrieve_file(request: web.Request) -> web.Response:
-    return reply(shapes.file_view(await _file(request, await caller(request), request.match_info["id"])))
+    file = await _file(request, await caller(request), request.match_info["id"])
+    [view] = await _views(request.app[GATEWAY].store, [file])
+    return reply(view)
 
 
 @routes.get(f"{_FILE}/content", allow_head=False)
@@ -105,6 +107,8 @@ async def delete_file(request: web.Request) -> web.Response:
         request.app[GATEWAY],
         await _file(request, await caller(request), request.match_info["id"]),
     )
+    if any(batch_ids.input_file(name) == file.id for name, *_ in await gateway.store.batches.open()):
+        await gateway.sessions.withdraw_prefills_of(file.user)  # It stops that batch, as a cancel does.
     await outwait(partial(gateway.store.erasures.erase, file.id), gateway.config.store_wait_s)
     return reply(shapes.DeletedFile(file.id))
 
@@ -148,9 +152,22 @@ async def retrieve_batch(request: web.Request) -> web.Response:
 async def cancel(request: web.Request) -> web.Response:
     user = await caller(request)
     batch = await _batch(request, user, request.match_info["id"])
-    if not batch.finish_reason:
+    if not batch.finish_reason:  # A prefill may have the text of a line that waits.
+        await request.app[GATEWAY].sessions.withdraw_prefills_of(user.id)
         await request.app[GATEWAY].store.batches.cancel(batch.id)
     return reply(shapes.batch_view(await _batch(request, user, batch.id)))
+
+
+async def _views(store: Store, files: list[FileRecord]) -> list[shapes.FileView]:
+    """A record has the size that its file had before any of its sessions was deleted."""
+    views = list(map(shapes.file_view, files))
+    changed = await store.files.with_deletions([each.id for each in files])
+    for view in (each for each in views if each.id in changed):
+        if (source := batch_ids.source_of(view.id)) is None:
+            view.bytes = await store.files.size(view.id)
+        elif batch := await store.batches.get(source[0]):
+            view.bytes += await results.growth(store, batch)
+    return views
 
 
 async def _chunks(gateway: Gateway, file: FileRecord) -> AsyncIterator[bytes]:

@@ -3,9 +3,9 @@
 from typing import NamedTuple
 
 from enbanc.domain.request import RequestError
-from enbanc.domain.session import Detail
+from enbanc.domain.session import Detail, Transcript
 from enbanc.gateway.context import MAX_BODY, Gateway
-from enbanc.gateway.http.replies import no_such_session
+from enbanc.gateway.http.replies import ApiError, no_such_session
 from enbanc.gateway.masking.sources import no_such_answer
 from enbanc.gateway.openai.messages import session_of, sessions_named, so_far
 from enbanc.gateway.openai.shapes import Item, Message, ResponseRequest
@@ -23,6 +23,7 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
     sessions, messages = gateway.sessions, []
     if request.previous_response_id:
         previous = await sessions.read(user, request.previous_response_id, Detail.TEXT)
+        _require_ended(previous, "previous_response_id")
         messages = so_far(previous.session, await sessions.text(previous))
     items = [Item("user", request.input)] if isinstance(request.input, str) else request.input
     named = sessions_named(items, "input")
@@ -43,6 +44,7 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
             raise no_such_session()
         if name not in said:  # Its prompt is not kept.
             earlier = await sessions.read(user, name, Detail.STATE)
+            _require_ended(earlier, "input")
             said[name] = await sessions.text(earlier), len(earlier.tokens)
             masked = name if earlier.session.masking else masked
         text, count = said[name]
@@ -53,3 +55,10 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
         messages.append(Message("assistant", text))
     parent = request.previous_response_id or None
     return Conversation(messages, parent, tuple(filter(None, (parent, masked, *named))))
+
+
+def _require_ended(earlier: Transcript, param: str) -> None:
+    """Stock clients try again after a 409, by when one that they have just hung up on is cancelled."""
+    if earlier.session.open:
+        message = f"response {earlier.session.id} is still being written; wait for its end, or cancel it"
+        raise ApiError(409, "response_in_progress", message, param, retry_after=1)

@@ -21,7 +21,7 @@ from enbanc.store.tables import deleters
 
 Events = AsyncGenerator[Event, None]
 MOST_STREAMS_PER_USER = 4000
-_STOPPED = "it had not started when you stopped a session that had no token either"
+_STOPPED = "it had not started when you stopped a batch, or a session that had no token either"
 
 
 class SessionService:
@@ -100,10 +100,12 @@ class SessionService:
 
     async def withdraw_prefills(self, stopped: Session) -> None:
         """If it has no token, the firms may lack its text, which any of her prefills that wait may have."""
-        if stopped.count or stopped.id.startswith(PREFILL):
-            return
+        if not (stopped.count or stopped.id.startswith(PREFILL)):
+            await self.withdraw_prefills_of(stopped.user)
+
+    async def withdraw_prefills_of(self, user: str) -> None:
         unstarted = self._store.unstarted
-        if waiting := [name for name in await unstarted.of([stopped.user]) if name.startswith(PREFILL)]:
+        if waiting := [name for name in await unstarted.of([user]) if name.startswith(PREFILL)]:
             for name in await unstarted.fail(waiting, _STOPPED):
                 self.closed(name)
 

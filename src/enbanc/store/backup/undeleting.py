@@ -22,6 +22,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import existing_store
 from enbanc.store.tables import chunks
 from enbanc.store.tables.batch_ids import IS_SESSION
+from enbanc.store.tables.families import is_origin
 from enbanc.store.tables.recipes import Recipe
 from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, is_matter, referring
 from enbanc.store.tables.sessions import Sessions, lock_for
@@ -176,8 +177,9 @@ class Undeleter:
         return len(await self._store.read(sql, user, then, now)) >= now - then
 
     async def _may_have_ended(self, user: str, scopes: list[str]) -> bool:
-        """Whether choices that bound it may be erased. With no matter, any family may have been its kin."""
-        return not (scopes and is_matter(scopes[0])) or bool(await self._broken_off(user, scopes))
+        """Whether choices that bound it may be erased. Outside a matter, any family may be its kin."""
+        has_kin = not (scopes and is_matter(scopes[0])) or any(map(is_origin, scopes))
+        return has_kin or bool(await self._broken_off(user, scopes))
 
     async def _broken_off(self, user: str, scopes: list[str]) -> list[str]:
         """Those that may have been erased since the copy. The others have gone on from all that it has."""

@@ -71,6 +71,10 @@ def session(batch: str, place: int, choice: int, attempt: str = "") -> str:
     return f"{batch.removeprefix('batch_')}{place:05}{choice:03}{attempt}"
 
 
+def sessions(batch: str, prefix: str) -> Range:
+    return prefix + session(batch, 0, 0), prefix + session(batch, LAST_PLACE, 0)
+
+
 def place_of(session: str) -> int:
     return int(session.rpartition("_")[2][32:37])
 

@@ -259,9 +259,12 @@ class Batches:
 
     async def open_sessions(self, batch: str, prefix: str) -> Sequence[Row]:
         """Each one's id, owner and roster. It is a cheap hint, which proves nothing of the others."""
-        ends = (prefix + batch_ids.session(batch, place, 0) for place in (0, batch_ids.LAST_PLACE))
         sql = f"SELECT id, owner, roster FROM live WHERE {batch_ids.IN_RANGE}"
-        return await self._database.read(sql, *ends)
+        return await self._database.read(sql, *batch_ids.sessions(batch, prefix))
+
+    async def deleted_sessions(self, batch: str, prefix: str) -> set[str]:
+        sql = f"SELECT id FROM tombstones WHERE {batch_ids.IN_RANGE}"
+        return {name for (name,) in await self._database.read(sql, *batch_ids.sessions(batch, prefix))}
 
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -15,7 +15,7 @@ from enbanc.store.tables.uptime import MINUTES
 Purpose = Literal["batch", "batch_output"]
 
 LARGEST_PIECE = 1 << 15
-_PIECES_AT_ONCE = 64
+_PIECES_AT_ONCE, _SIZES_AT_ONCE = 64, 2048
 _UPLOAD_MINUTES = 10
 """An upload that has saved nothing for so long has lost its gateway."""
 _COLUMNS = "id, user_id, created_at, purpose, content"
@@ -102,6 +102,28 @@ class Files:
                 if content is None:
                     raise Loss("file_pieces", after).error()
             yield [Piece(int(name[-9:-4]), int(name[-4:]), line, content) for name, line, content in rows]
+
+    async def size(self, file: str) -> int:
+        """The bytes that `pieces` gives."""
+        (after, end), size = batch_ids.pieces(file), 0
+        while rows := await batch_ids.read_range(
+            self._database, "file_pieces", "length(content) AS size", (after, end), _SIZES_AT_ONCE
+        ):
+            after, size = rows[-1][0], size + sum(length for _, length in rows)
+        return size
+
+    async def with_deletions(self, files: Sequence[str]) -> set[str]:
+        """The input and output files of which a session was ever deleted. No error's line needs one."""
+        stems = {
+            x: x.removeprefix("file-").removesuffix("-output") for x in files if not x.endswith("-errors")
+        }
+        rows = [(x, prefix + stems[x]) for x in stems for prefix in ("", "resp_")]
+        its = f"t.id > batch.stem AND t.id < batch.stem || '{'f' * 33}' ORDER BY t.id LIMIT 1"
+        sql = f"""SELECT id FROM {{batch}}
+                  WHERE coalesce((SELECT t.id FROM tombstones AS t WHERE {its}),
+                                 (SELECT t.id FROM undeletions AS t WHERE {its})) IS NOT NULL"""
+        found = await self._database.read(sql, batch=Batch("id TEXT, stem TEXT", rows)) if rows else ()
+        return {file for (file,) in found}
 
     async def is_erased(self, file: str, place: int) -> bool:
         sql, first = f"SELECT 1 FROM file_pieces WHERE {same('id', '$1')}", batch_ids.piece(file, place, 0)
