@@ -12,4 +12,4 @@
 
 **Tests.** `test_stopping_a_session_with_no_token_withdraws_her_prefills_that_wait` replaces one that wanted other prefills spared. Also `test_stopping_a_session_withdraws_a_short_prefill_with_other_last_words` and `test_cancelling_a_response_withdraws_the_prefill_of_its_text`.
 
-**Cost.** An unrelated prefill stops too, and its contract is read when its draft starts. Cancelling a batch withdraws no prefill.
+**Cost.** An unrelated prefill stops too, and its contract is read when its draft starts. For batches, see [LEAK-87](bug-leak-87-batchs-prefill.md).

@@ -12,4 +12,4 @@
 
 **What failed.** Requiring every cell of each row refused sound files that leave out their last commas.
 
-**Limits.** Words below a sheet of one column, or with no blank line above them, look like a prompt.
+**Limits.** See [WRONG-83](bug-wrong-83-short-rows.md).

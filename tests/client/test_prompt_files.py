@@ -81,7 +81,7 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
         pytest.param(
             *("a.csv", "prompt\nThe Buyer\nThe Seller\nAsk Ada Quill for more.\n", "line 4"),
             marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="WRONG-72: it looks just like a prompt"
+                strict=True, raises=pytest.fail.Exception, reason="WRONG-83: it looks just like a prompt"
             ),
         ),
         ("a.csv", "id,prompt,matter\n1,The Buyer\nshall pay,Quill\n", "line 3: fewer cells"),
