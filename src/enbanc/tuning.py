@@ -87,8 +87,6 @@ class Tuning:
     """A session under way changes to its other server if that is less burdened by this much."""
     beat_from: float = 0.5
     """Once long texts take this share of the servers' work, a batch is also sent just before each turn."""
-    long_room: float = 2
-    """A long text is begun or taken up again only where this multiple of its unread part would fit."""
     long_price: float = 0.5
     """A node's bar grows with its cost to this power, since a long text's every round is dear too."""
     diverted_price: float = 1.25

@@ -209,6 +209,25 @@ def test_a_text_without_room_takes_turns_with_a_writer_after_30_s_or_at_once_if_
     assert max(model.most_held for model in firm.all_models) <= 4 * SIZE + 500
 
 
+def test_a_short_draft_does_not_put_off_a_contract_that_fits_beside_it():
+    firm = Firm(3 * SIZE, servers=1)
+    writer = firm.ask(text(0, 50), BEN, max_tokens=8000)
+    firm.rounds(5)
+    reader = firm.ask(text(1, 2 * SIZE), max_tokens=400)
+    assert firm.rounds(int(3 / STEP_S)).keys() == {writer, reader}
+    assert firm.all_models[0].most_held <= 3 * SIZE
+
+
+def test_a_contract_that_is_put_off_is_told_how_long_that_can_last():
+    firm = Firm(2 * SIZE, servers=1)
+    firm.ask(text(0), BEN, max_tokens=8000)
+    firm.rounds(40)
+    reader = firm.ask(text(1), max_tokens=400)
+    firm.rounds(int(2 / STEP_S))
+    assert not firm.written[reader]
+    assert 27 < firm.engine.reading()[reader].wait_s < 33
+
+
 def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores():
     firm = Firm(servers=1)
     firm.scorers[0].batcher.long_reads.most_tokens = Counting.read_tokens

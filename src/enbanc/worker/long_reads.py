@@ -43,6 +43,8 @@ class LongReads:
         """How long a second of reading has lately taken, with the passes in between."""
         self._last: tuple[float, float] | None = None
         """When the last of these passes began, and what it read in seconds, if it left any reading."""
+        self._put_off_s: dict[tuple[Mirror, int], float] = {}
+        """For the texts that last found no room, how much longer that may last."""
 
     @property
     def backlog_s(self) -> float:
@@ -61,7 +63,7 @@ class LongReads:
             ranked.append(((row["opened"], left_s / waited_s), Unread(mirror, slot, read, end, left_s)))
         self.queue = [text for _, text in sorted(ranked, key=lambda each: each[0])]
         if not self.queue:
-            self._last = None
+            self._last, self._put_off_s = None, {}
 
     def choose(self, parking: Parking, now: float) -> list[tuple[Unread, int]]:
         """What one pass reads, in tokens. Nothing if there is no room."""
@@ -70,6 +72,7 @@ class LongReads:
         least_s = max(self._tuning.least_turn * beat_s, 2 * fixed_s, self._meter.writing_s / 2)
         least_s = max(least_s, _LEAST_TOKENS * self._meter.token_s)
         most_s = least_s + -(now + self.offset_s + fixed_s + least_s) % beat_s
+        self._put_off_s = {}
         for text in self.queue:
             most, clock = min(text.mirror.model.read_tokens, self.most_tokens), text.mirror.clocks[text.slot]
             first_s = Effort(0, text.read, 0, text.read * text.mirror.parked[text.slot]).lasts_s(self._each_s)
@@ -78,7 +81,7 @@ class LongReads:
             size = min(text.end - text.read, max(fitting, not chosen), most - tokens)
             overdue = bool(parking.overdue(text.mirror)[text.slot])
             urgent = overdue and parking.is_due(text.mirror, text.slot)
-            later = 0 if overdue else int(self._tuning.long_room * (text.end - text.read))
+            later = 0 if overdue else text.end - text.read
             fitted_at = clock["fitted_at"] if overdue else now
             if size <= 0 or (chosen and chosen[-1][0].read + chosen[-1][1] < chosen[-1][0].end):
                 clock["fitted_at"] = fitted_at
@@ -88,6 +91,8 @@ class LongReads:
                     self._each_s
                 )
                 clock["fitted_at"], tokens = fitted_at, tokens + size
+            else:
+                self._put_off_s[text.mirror, text.slot] = parking.overdue_in_s(text.mirror, text.slot)
         if self._last and chosen:
             self._stretch += _SMOOTHING * (min((now - self._last[0]) / self._last[1], 10) - self._stretch)
         self._last = (now, spent_s) if chosen else self._last
@@ -105,7 +110,8 @@ class LongReads:
         for text in self.queue:
             wait_s += text.left_s * self._stretch * self._meter.is_sure
             if text.mirror is mirror:
-                found[int(mirror.forest.slots[text.slot]["handle"])] = text.read, min(wait_s, 3600.0)
+                own_s = min(wait_s + self._put_off_s.get((mirror, text.slot), 0), 3600.0)
+                found[int(mirror.forest.slots[text.slot]["handle"])] = text.read, own_s
         return found
 
     @property

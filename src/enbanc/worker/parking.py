@@ -53,18 +53,15 @@ class Parking:
     def make_room(self, mirror: Mirror, slot: int, more: int, *, urgent: bool, later: int = 0) -> bool:
         """Whether a slot can be served, and read so many more tokens. If `urgent`, any other gives way.
 
-        Otherwise a parked one stays so unless those that write leave room for `later` tokens too.
+        Otherwise a parked one stays so unless those that write leave room for `later` tokens too, and to
+        spare as much again, or as much as they hold.
         Nothing gives way to a copy or an idle session.
         """
         if pool := self._pools.get(mirror):
             held, kinds, _ = self._ready[mirror]
             more = max(int(mirror.forest.slots[slot]["read"]) + more + DRAFTS - held[slot], 0)
-            if (
-                later
-                and mirror.parked[slot]
-                and not urgent
-                and 0 < self._writing(pool) > pool.tokens - more - later
-            ):
+            writing = self._writing(pool) if later and mirror.parked[slot] and not urgent else 0
+            if writing and writing + more + later + min(later, writing) > pool.tokens:
                 return False
             own, held[slot] = held[slot], 0
             dearest = -1 if kinds[slot] <= IDLE else WRITING if urgent else READING
@@ -82,6 +79,11 @@ class Parking:
         """The slots that count as writing until they are read: those under way, or long without room."""
         waited = self._now > mirror.clocks["fitted_at"] + _NO_ROOM_S
         return np.asarray(waited | (mirror.mine & (mirror.forest.slots["opened"] == 0)))
+
+    def overdue_in_s(self, mirror: Mirror, slot: int) -> float:
+        """If it finds no room meanwhile."""
+        left_s = float(mirror.clocks[slot]["fitted_at"]) + _NO_ROOM_S - self._now
+        return 0.0 if self.overdue(mirror)[slot] else left_s
 
     def _idle(self, mirror: Mirror) -> Flags:
         return np.asarray(self._now > mirror.clocks["idle_at"] + _IDLE_S)

@@ -160,6 +160,18 @@ def test_beside_a_lawyer_only_far_shorter_bulk_prompts_join_one_that_awaits_room
     assert gate.review(0, running, readers, (), lambda _: True, {first.id}).start == line
 
 
+def test_bulk_prompts_that_awaited_room_before_a_lawyer_came_are_thinned_likewise() -> None:
+    gate, lawyer, readers = Model().gate, rows(range(1, 2), owner="c"), [Reader("f", 0, 0, 1e-4)]
+    bulk = rows(range(2, 18), "clerk", tier=Tier.BULK, owner="c")
+    line, longest, *rest = bulk[0], *(replace(x, unread=3900 - x.number) for x in bulk[1:])
+    cramped = {each.id for each in bulk}
+    assert gate.review(0, [line, longest, *rest], readers, (), lambda _: True, cramped) == ([], [])
+    moves = gate.review(0.25, [*lawyer, line, longest, *rest], readers, (), lambda _: True, cramped)
+    assert moves == ([], rest)
+    gate.waiters.renew(0, [replace(each, owner=None) for each in rest], to_the_end=True)
+    assert gate.review(0.5, [*lawyer, line, longest], readers, (), lambda _: True, cramped) == ([], [])
+
+
 def test_bulk_work_keeps_to_its_share_while_the_servers_are_unsure_of_their_speed() -> None:
     gate, lawyer = Model().gate, rows(range(1, 2), owner="c")
     first, *rest = (replace(each, unread=3900) for each in rows(range(2, 18), tier=Tier.BULK))

@@ -85,6 +85,17 @@ def _size(session: Open) -> int:
     return session.warm + session.unread + session.count
 
 
+def _not_halving(sessions: Iterable[Open]) -> list[Open]:
+    """Those that must go, so that the rest halve in length from the longest: see `Gate._is_due`."""
+    surplus, most = [], math.inf
+    for session in sorted(sessions, key=lambda x: (-_size(x), x.number)):
+        if _size(session) > most:
+            surplus.append(session)
+        else:
+            most = _size(session) / 2
+    return surplus
+
+
 @dataclass
 class _Band:
     line: Line
@@ -403,13 +414,16 @@ class Gate:
     def _make_way(self, resting: Container[str], cramped: Container[str]) -> list[Open]:
         """Those that rest go first, then those that have written least. A few too many are left to end."""
         places, bulk = 0 if self._lawyers.is_kept_waiting else self._bulk_places(), self._bulk
-        if (bulk.placed if places else len(bulk.running)) <= 1.5 * places:
-            return []
-        running = sorted(bulk.running, key=lambda x: (x.id in resting or x.id in cramped, -x.count))
-        self._bulk = _Band(bulk.line, bulk.paused, unserved=bulk.unserved, newcomers=bulk.newcomers)
-        for session in running[: int(places)]:
-            self._bulk.add(session, rests=session.id in resting, cramped=session.id in cramped)
-        return running[int(places) :]
+        if (bulk.placed if places else len(bulk.running)) > 1.5 * places:
+            running = sorted(bulk.running, key=lambda x: (x.id in resting or x.id in cramped, -x.count))
+            stop = running[int(places) :]
+        else:
+            stop = [] if self._is_quiet else _not_halving(x for x in bulk.running if x.id in cramped)
+        if stopped := {x.id for x in stop}:
+            self._bulk = _Band(bulk.line, bulk.paused, unserved=bulk.unserved, newcomers=bulk.newcomers)
+            for session in (x for x in bulk.running if x.id not in stopped):
+                self._bulk.add(session, rests=session.id in resting, cramped=session.id in cramped)
+        return stop
 
     def _call(self, band: _Band) -> list[Open]:
         start: list[Open] = []
