@@ -411,3 +411,13 @@ def test_coordinators_that_all_stutter_leave_each_other_their_sessions_but_not_a
     assert bench.moved["silent"] <= 2 * SESSIONS
     bench.owners = dict.fromkeys(bench.owners, "a")
     assert "a" not in bench.rounds("bc", 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-20: silence passes for death")
+def test_a_coordinator_that_overload_silences_for_over_four_seconds_keeps_its_sessions() -> None:
+    bench = Bench()
+    stutter(bench, 120)
+    bench.rounds("abc", 1)
+    bench.owners = dict.fromkeys(bench.owners, "a")
+    bench.rounds("bc", int(4.5 / ROUND_S))
+    assert bench.rounds("abc", 1) == {"a": SESSIONS}

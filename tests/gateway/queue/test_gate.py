@@ -107,6 +107,21 @@ def test_a_busy_firms_lawyers_are_told_of_the_other_firms_that_will_pass_them(us
     assert told_s == pytest.approx(last.began - asked_at, rel=0.35)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="WRONG-78: a session's length is partly assumed"
+)
+@pytest.mark.parametrize("length", [80, 1000], ids=["too long", "too short"])
+def test_the_wait_is_as_promised_though_few_sessions_have_ended(length: int) -> None:
+    model = Model(idle_s=1 / 12, session_s=0, token_s=1e-6, max_sessions=4, speed_floor=0)
+    model.step_s = 1
+    last = [model.submit(length=length) for _ in range(4 * (10 + 1200 // length))][-1]
+    model.run(100)
+    told_s, asked_at = model.gate.position(last.row.id).wait_s, model.now
+    while last.began is None:
+        model.run(1)
+    assert told_s == pytest.approx(last.began - asked_at, rel=0.35)
+
+
 def test_she_is_promised_no_wait_until_a_queue_has_shown_what_the_others_leave() -> None:
     model = Model()
     model.run(80, 4)

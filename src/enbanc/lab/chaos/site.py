@@ -43,7 +43,8 @@ class Site:
         firms = [firm_name(firm) for firm in range(len(conditions.firms))]
         self._firms = firms[:EXPOSED_FIRMS]
         self._nodes = node_names(conditions.servers(1), coordinators=2, gateways=2, store=store)
-        self._nodes += [f"{firm}/1" for firm in (firms if spares else self._firms)]
+        seconds = [f"{firm}/1" for firm in (firms if spares else self._firms)]
+        self._nodes += [server for server in seconds if server not in self._nodes]
         self._stores = of_role("store", self._nodes)
         self._machines: dict[str, Machine] = {}
         self._disks: dict[str, Disk] = {}
