@@ -47,3 +47,6 @@ A first attempt on one core was stopped before any client ran, because it was st
 
 **Still open.** At a load of 150 sessions still moved, and text kept coming. A coordinator that gets no processor for seconds writes exactly what a frozen one does, which is nothing, and a frozen one must be replaced.
 The old code was not run at that load, and one run without moves is little evidence.
+
+[A later rule](takeovers-back-off.md) allows 4 s where the judge stutters too. `test_a_coordinator_that_overload_silences_for_over_four_seconds_keeps_its_sessions` shows what is left, with a silence of 4.5 s; it passes with 3.5 s.
+No longer patience was tried, since it would lengthen every real freeze's pause by as much.

@@ -597,3 +597,6 @@ The README's known issues say which are still open.
 - [OTHER-58: a short result file asked for a repair that cannot help](bug-other-58-short-result-file.md)
 - [LEAK-74: a company's first word stayed readable in plain statements](bug-leak-74-first-word-in-statements.md)
 - [LEAK-75: deleting two sources at once stranded a prefill's holder](bug-leak-75-stranded-holder.md)
+- [STOP-87: a short draft put a contract off for 30 s](bug-stop-87-put-off-contract.md)
+- [STOP-48: the pauses that were seen once, and the attempts to repeat them](bug-stop-48-untraced.md)
+- [OTHER-59: `enbanc chaos` refused firms with several servers](bug-other-59-chaos-servers.md)
