@@ -156,7 +156,7 @@ A model that wrote none of them read the changed tests of overload, disputes, ad
 | --- | --- |
 | `test_no_waiter_is_lost_or_doubled_by_crashes_at_the_height_of_an_overload` | The old form was wrong: bulk work that has ended never queues, so its loop could not end. Why it had ended was not seen, since the logs were gone. The new form had other seeds, and could let the batch end before the crash. Both are mended since. It still replaces bulk work that only sometimes fails to give way, and its key now counts as no flood |
 | `test_another_programs_savepoints_are_ended_before_they_outlast_the_log` | It tolerated the end of an innocent writer in its old case. That is mended since |
-| `test_a_twin_drops_the_states_of_a_server_that_fails_its_probes` | **Weaker in timing.** It wanted the drop by the time that the link returned, and now waits for it |
-| `test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too` | **Slightly weaker.** It no longer wants the firm distrusted exactly once |
+| `test_a_twin_drops_the_states_of_a_server_that_fails_its_probes` | **Weaker in timing.** It wanted the drop by the time that the link returned, and then waited for it. It is as strict again, since a twin's greeting now has its doubts |
+| `test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too` | **Slightly weaker.** It no longer wanted the firm distrusted exactly once. It does again |
 | `test_choices.py`, `test_choice_orders.py` | Looser about references to first drafts, and about Hides that must not hold. `test_lines.py` covers the latter |
 | All others | As strict, or stricter |

@@ -91,7 +91,7 @@ async def test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too
     await standings.settle(SERVER)
     await vetting.review()
     court.links.note_tenure(SERVER, Tenure(seated=(1,)), float("inf"))  # a late answer from the store
-    assert (court.panel.seats, set(distrusted)) == ({}, {"a"})
+    assert (court.panel.seats, distrusted) == ({}, ["a"])
     assert not await is_seated(server)
 
 
@@ -109,7 +109,16 @@ async def test_a_worker_does_not_outlive_its_dispute_whatever_it_scores(court: C
         assert await running
 
 
-@pytest.mark.parametrize("missed", ["an open dispute", "a settled one", "one that was found elsewhere"])
+@pytest.mark.parametrize(
+    "missed",
+    [
+        "an open dispute",
+        "a settled one",
+        "one that was found elsewhere",
+        "an open one of 0.4",
+        "a settled one of 0.4",
+    ],
+)
 async def test_a_twin_that_missed_a_dispute_drops_what_it_took(court: Court, missed: str) -> None:
     standings, vetting = Standings(court.store), Vetting(court.store, court.links)
     config = WorkerConfig(firm="a", server=2, identity="", models=["m"], coordinators=[court.address])
@@ -118,7 +127,9 @@ async def test_a_twin_that_missed_a_dispute_drops_what_it_took(court: Court, mis
     worker.caches.forget_sessions = lambda: lanes_when_dropped.append(len(worker.routes))
     present = missed == "one that was found elsewhere"
     await standings.dispute(SERVER, "it disagreed", 7)
-    if missed == "a settled one":
+    if missed.endswith("0.4"):
+        await court.store.registry.delete(f"standing/tenure/{SERVER}")
+    if missed.startswith("a settled one"):
         await standings.settle(SERVER)
         await standings.take_number(SERVER, 2, ())
     if not present:

@@ -101,10 +101,11 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     await until(firm.running[0].task.done)
     if word != "lost":
         await until(lambda: forget.called)
-    restarted = serve(0, Failing())
+    restarted, drops_when_linked = serve(0, Failing()), []
+    link, restarted.twins.tell_doubts = restarted.scorer.exchange.link, Mock()  # A beat could come later.
+    restarted.scorer.exchange.link = lambda twin: (drops_when_linked.append(forget.call_count), link(twin))
     await until(lambda: restarted.scorer.exchange.linked)
-    await until(lambda: sound.scorer.exchange.doubts)
-    assert forget.call_count == 1
+    assert drops_when_linked[0] == forget.call_count == 1
 
 
 async def test_a_doubt_that_one_server_has_heard_reaches_its_twins_and_their_coordinator(firm: Firm) -> None:

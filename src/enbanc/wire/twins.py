@@ -49,6 +49,8 @@ class Greeting(msgspec.Struct, tag=1):
     server: Twin
     ticket: bytes = b""
     """From the server that dialled: random bytes that its pipes will show."""
+    doubts: frozenset[Doubt] = frozenset()
+    """From that one too: as many of its doubts as fit, so that they hold before the two are linked."""
 
 
 class Wants(msgspec.Struct, array_like=True, gc=False):

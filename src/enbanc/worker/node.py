@@ -63,6 +63,7 @@ from enbanc.worker.effort import Effort, reading
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.dialler import Dialler
+from enbanc.worker.kept_doubts import KeptDoubts
 from enbanc.worker.leasing import Tenant, divide, is_news
 from enbanc.worker.long_passes import excused_s
 from enbanc.worker.pacer import Pacer
@@ -136,6 +137,8 @@ class Worker:
         self.spent = asyncio.Event()
         """As in a coordinator's `Notice`."""
         self.accusations = Accusations(credentials.folder)
+        self._kept_doubts = KeptDoubts(credentials.folder, config.server)
+        self._taken_and_dropped = 0
         self.dialler = Dialler(config, credentials.folder)
         self.asked = asyncio.Event()
         self.twins = Twins(
@@ -160,21 +163,27 @@ class Worker:
             return False
         await timing
         _log.info("serving", models=",".join(self.holdings.models))
+        self.doubt(frozenset(self._kept_doubts.latest))
         async with asyncio.TaskGroup() as group:
             twins = group.create_task(self.twins.run(self.credentials))
             dialling = group.create_task(self.dialler.run(lambda: Uplink(self)))
             try:
                 await self._serve(stop)
             except* Unsound:
-                self.doubt(frozenset([(self.config.server, self.dialler.process)]))
+                self.witness((self.config.server, self.dialler.process))
                 for uplink in list(self.connections):
                     uplink.close("it has failed its probes", flush=True)
                 dialling.cancel()
-                await self.twins.disown(self.dialler.process, self.credentials.folder)
+                await self.twins.disown()
                 raise
             dialling.cancel()
             twins.cancel()
         return not stop.is_set()
+
+    def witness(self, doubt: Doubt) -> None:
+        """It has just arisen, so nobody else may ever hear of it but from here."""
+        self.doubt(frozenset([doubt]))
+        self._kept_doubts.add(doubt)
 
     def doubt(self, doubts: frozenset[Doubt]) -> None:
         """Any session may rest on states from a twin. Not every twin or coordinator need know of it yet."""
@@ -188,7 +197,8 @@ class Worker:
                 exchange.withhold(now)
             else:
                 exchange.shun(server, now)
-        if exchange.taken or self.config.server in named:
+        if exchange.taken > self._taken_and_dropped or self.config.server in named:
+            self._taken_and_dropped = exchange.taken
             _log.info("a server of this firm has been in doubt, so all states are dropped")
             self.caches.forget_sessions()
         self.twins.tell_doubts()
@@ -539,7 +549,7 @@ class Uplink(Channel[ToWorker]):
                     for uplink in worker.connections - {self}:
                         uplink.send(message)
                     worker.accusations.hold(message)
-                    worker.doubt(frozenset([(message.server, message.dispute)]))
+                    worker.witness((message.server, message.dispute))
             case Recorded(accused):
                 worker.accusations.drop(accused)
             case Revocations(pem):

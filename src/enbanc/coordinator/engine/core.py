@@ -97,6 +97,8 @@ class Engine:
         self.tenancy = self._admission.tenancy
         self.disputes: dict[Dispute, Evidence] = {}
         """Found by `receive`. Its caller must take those servers away, and call `distrust`."""
+        self._away = np.ones(len(roster.members), np.bool_)
+        """The firms with no server. One may have failed its probes, so its lists wait for its return."""
         self._ceilings = Ceilings(roster.vocabulary.size)
         self._failures: dict[int, dict[int, dict[int, set[int]]]] = {}
         """For a slot, a node's digest and a firm: the servers whose models have failed there."""
@@ -140,7 +142,8 @@ class Engine:
 
     def owed(self, slots: I64) -> Flags:
         """For each of those slots and each firm, whether the next token awaits its answer."""
-        return np.asarray(self._editor.cells["state"][self._editor.forest.slots["root"][slots]] < LISTED)
+        states = self._editor.cells["state"][self._editor.forest.slots["root"][slots]]
+        return np.asarray((states < LISTED) | self._away)
 
     def owed_for(self, seconds: float, slots: I64 | None = None) -> Flags:
         """As `owed`, where the token was asked for at least so long before the last step. By default, all."""
@@ -222,6 +225,7 @@ class Engine:
     ) -> None:
         """With no `carrier`, every text goes with its session's opening."""
         self._dispatch.attach(link, Server(firm, server, caps_of(max_entries, audits=audits)), carrier)
+        self._count_firms()
 
     def want_batch(self) -> None:
         """A carrier has a session that could open."""
@@ -239,6 +243,7 @@ class Engine:
 
     def detach(self, link: int) -> None:
         self._dispatch.detach(link)
+        self._count_firms()
         self._policy.wanted = True
 
     def expect(self, link: int, quickest_s: float | None) -> None:
@@ -313,9 +318,9 @@ class Engine:
         self._latecomers.expire(now)
         for entry in self.states.timed_out(now) if now >= self.states.next_timeout else ():
             self._move(entry, Event.TIME_UP)
-        decided = self._verify(now) if self._unverified else []
+        decided = self._verify(now)
         self._try_other_servers()
-        decided += self._verify(now) if self._unverified else []
+        decided += self._verify(now)
         for slot, firm in self._dispatch.inspect(now):
             self._halt(slot, firm, "omission")
         self._policy.wanted |= self.states.waiting and now >= self.fairness.review_at
@@ -337,6 +342,10 @@ class Engine:
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         return self._dispatch.owed_since(link)
+
+    def _count_firms(self) -> None:
+        self._away[:] = True
+        self._away[[server.firm for server in self._dispatch.connected]] = False
 
     def _dispute(self, server: Server, nodes: I64) -> None:
         forest = self._editor.forest
@@ -450,6 +459,8 @@ class Engine:
         return run
 
     def _verify(self, now: float) -> list[Decided]:
+        if not self._unverified or self._away.any():
+            return []
         self._unverified, self._policy.wanted = False, True
         decided = self._advance(now)
         while self._verdicts.break_ties():

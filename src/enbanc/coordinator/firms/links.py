@@ -176,8 +176,11 @@ class Links:
             self.on_dispute(dict.fromkeys(servers, story), case)
         self.suspend(self.disputed | reasons)
 
-    def doubt(self, firm: str, doubts: Iterable[Doubt]) -> None:
-        """Its servers hear of them before any further work, so no score from the states they void counts."""
+    def doubt(self, firm: str, doubts: Iterable[Doubt]) -> bool:
+        """Its servers hear of them before any further work, so no score from the states they void counts.
+
+        Returns whether any was news.
+        """
         heard = self.doubts[firm]
         if news := frozenset(doubts) - heard:
             heard.update(itertools.islice(news, _MOST_DOUBTS - len(heard)))
@@ -185,6 +188,7 @@ class Links:
                 if its_firm == firm:
                     server.tell_doubts(news)
             self._distrust(firm)
+        return bool(news)
 
     def suspend(self, disputed: dict[ServerId, str]) -> None:
         """Unseat exactly these servers, and discard all that their firms have answered."""
@@ -198,10 +202,11 @@ class Links:
 
     def note_tenure(self, server: ServerId, tenure: Tenure, at: float) -> None:
         """The store's answers may cross. That a process is spent always counts, and otherwise the later."""
-        self.doubt(server.firm, [(server.number, number) for number in tenure.disputes])
+        doubted = self.doubt(server.firm, [(server.number, number) for number in tenure.disputes])
         before = self.tenures.get(server, Tenure())
         if before.holder in tenure.spent:  # The whole dispute may have come between two readings.
-            self._distrust(server.firm)
+            if not doubted:
+                self._distrust(server.firm)
         elif tenure.holder in before.spent or at < self._tenure_at.get(server, at):
             return
         self.tenures[server], self._tenure_at[server] = tenure, at

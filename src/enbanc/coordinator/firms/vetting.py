@@ -74,10 +74,13 @@ class Vetting:
         while self._acquitted and self._acquitted[0] not in self._unsaved:
             await self._standings.acquit(*self._acquitted[0])
             del self._acquitted[0]
+        earlier = [] if self.informed.is_set() else await self._standings.all_disputes()
         began = time.monotonic()
         stored = await self._standings.read(urgent=True)
         for server, tenure in (dict.fromkeys(links.tenures, Tenure()) | stored.tenures).items():
             links.note_tenure(server, tenure, began)
+        for server, number in earlier:
+            links.doubt(server.firm, [(server.number, number)])
         links.suspend(self._reasons() | stored.disputes)
         self._read_at = began
         self._read.set()

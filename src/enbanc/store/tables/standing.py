@@ -1,6 +1,7 @@
 """What is remembered of each server while it is away, so that all coordinators treat it alike."""
 
 import contextlib
+import re
 from collections.abc import Callable, Container
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from enbanc.store.integrity.inventory import lost, proven, proving
 from enbanc.store.tables.ledger import DISPUTE
 
 _CAP, _TENURE, _SETTLED = "standing/cap/", "standing/tenure/", "settled/"
+_NUMBERED = re.compile(f"(?:{DISPUTE}|{_SETTLED})(.+)/([0-9]+)/([0-9]+)")
 _REMEMBERED = 8
 """Of a server's processes, and of its disputes."""
 _CONTENT = checked("documents", "content")
@@ -88,6 +90,17 @@ class Standings:
                     else:
                         standing.caps[server] = msgspec.json.decode(content, type=Cap)
         return standing
+
+    async def all_disputes(self) -> list[tuple[ServerId, int]]:
+        """With their numbers, settled or not. Tenures lack those that 0.4 saved. A wrong one does no harm."""
+        sql = f"SELECT name, content FROM documents WHERE name LIKE '{DISPUTE}%' OR name LIKE '{_SETTLED}%'"
+        found = []
+        for name, content in await self._store.database.read_urgently(sql):
+            numbers = bytes(content).decode(errors="replace").split("\0")[1::2]
+            for each in [f"{name}/{number}" for number in numbers] or [name]:
+                if parts := _NUMBERED.fullmatch(each):
+                    found.append((ServerId(parts[1], int(parts[2]) % 256), int(parts[3]) % 2**63))
+        return found
 
     async def dispute(self, server: ServerId, reason: str, number: int, *, overrule: bool = True) -> None:
         """Nothing happens if the dispute with this `number` has been settled, however late this comes.

@@ -6,7 +6,7 @@ whatever has been late for much longer than reading would take.
 """
 
 import math
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -77,6 +77,7 @@ class Exchange:
         self._mirrors, self._tuning = mirrors, tuning
         self._twins: dict[int, _Twin] = {}
         self._shunned_until: defaultdict[int, float] = defaultdict(lambda: -math.inf)
+        self._shunnings: Counter[int] = Counter()
         self._spoilt: deque[tuple[int, Mirror, Records]] = deque()
         """What the model has refused. Its thread adds to it."""
         self._sent_at = self._reviewed_at = -math.inf
@@ -102,8 +103,13 @@ class Exchange:
                 mirror.books[name][mirror.books[name] == number] = NONE
 
     def shun(self, number: int, now: float) -> None:
-        """Take nothing from that twin for a while, even if it is linked anew."""
-        self._shunned_until[number] = now + _SHUNNED_S
+        """Take nothing from that twin for a while, even if it is linked anew.
+
+        A twin that has been trusted again in vain gets twice as long, so that any text is read in the end.
+        """
+        if now >= self._shunned_until[number]:
+            self._shunnings[number] += 1
+        self._shunned_until[number] = now + _SHUNNED_S * 2 ** (self._shunnings[number] - 1)
 
     def withhold(self, now: float) -> None:
         """Give nothing to any twin for a while."""

@@ -8,21 +8,19 @@ misses that is reported as frozen.
 """
 
 import asyncio
-import contextlib
+import itertools
 import math
 import secrets
 import socket
 import time
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 import structlog
 
 from enbanc.config import WorkerConfig
-from enbanc.files import write_private
 from enbanc.forest.errors import ProtocolError
 from enbanc.sockets import accept, open_listeners
 from enbanc.tuning import Tuning
@@ -47,6 +45,7 @@ _FALSE_S = 0.1
 _RETRY_S = 2.0
 _ADMIT_S = 10.0
 _LAST_WORD_S = 2.0
+_DOUBTS_IN_GREETING = 64
 _log = structlog.get_logger()
 
 
@@ -89,9 +88,6 @@ class Twins:
         config = self.config
         if not config.twins:
             return
-        with contextlib.suppress(OSError, ValueError):
-            process = int(self._lapse_file(credentials.folder).read_bytes())
-            self.on_doubts(frozenset([(config.server, process)]))
         guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
         listeners = await self._listen()
         try:
@@ -106,24 +102,22 @@ class Twins:
             for channel in list(self.incoming.values()):
                 channel.close("shutting down")
 
-    async def disown(self, process: int, folder: Path) -> None:
-        """This process has failed its probes. Later ones repeat that doubt, in case a twin misses it."""
+    async def disown(self) -> None:
+        """This process has failed its probes."""
         lines = list(self.outgoing.values())
         for line in lines:
             line.send(Beat(doubts=self._exchange.doubts, last=True))
-        if self.config.twins:
-            with contextlib.suppress(OSError):
-                write_private(self._lapse_file(folder), b"%d" % process)
         if lines:
             await asyncio.wait([line.ended for line in lines], timeout=_LAST_WORD_S)
+
+    def greeting(self, ticket: bytes) -> Greeting:
+        doubts = itertools.islice(self._exchange.doubts, _DOUBTS_IN_GREETING)
+        return Greeting(self.config.server, ticket, frozenset(doubts))
 
     def tell_doubts(self) -> None:
         if doubts := self._exchange.doubts:
             for line in list(self.outgoing.values()):
                 line.send(Beat(doubts=doubts))
-
-    def _lapse_file(self, folder: Path) -> Path:
-        return folder / f"lapse-{self.config.server}"
 
     def faults(self) -> dict[int, LinkFault]:
         """By twin. One that is itself down or frozen shows here too, and only coordinators can tell that."""
@@ -269,7 +263,7 @@ class _Outgoing(_Line):
 
     def on_open(self) -> None:
         if self.is_of_firm():
-            self.send(Greeting(self._twins.config.server, self._ticket))
+            self.send(self._twins.greeting(self._ticket))
 
     def on_message(self, message: Greeting | Beat) -> None:
         if message != Greeting(self._number):
@@ -315,6 +309,7 @@ class _Incoming(_Line):
                 elif self._alarm:
                     self._alarm.cancel()
             case Greeting(number) if self._number is None and config.server != number < len(config.twins):
+                twins.on_doubts(message.doubts)
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
                 self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
