@@ -8,9 +8,12 @@
 
 For a digest that 0.4 pinned, an offer also has those that its scores give with fewer of its further EOS banned. One of them must match, so nothing is waived. It has up to seven, which is every choice among three.
 
-**Tests.** `test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_change` and `test_a_digest_from_before_a_token_was_made_an_end_still_seats_it`. Four small models had every fingerprint and probe digest that 988ffa1c gave them.
+The former fingerprint of a model with no EOS in `config.json` covers its conventions. So the first load keeps that vocabulary in the folder, and later loads also answer to the fingerprint that today's weights give with it, if text is still split alike.
 
-**Cost.** Six more probes at loading, and six for each of those digests.
+**Tests.** `test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions`, `test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_change` and `test_a_digest_from_before_a_token_was_made_an_end_still_seats_it`. Four small models had every fingerprint and probe digest that 988ffa1c gave them.
 
-**Open.** A roster that has the former fingerprint of a model with no EOS in `config.json` names the template too, so that firm must first roll out the present one. Undoing the edit seats it again.
-A server cannot compute that fingerprint once the old template is gone, and waiving it would seat weights that nothing has compared, so no fix was tried for this part. That case of `test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions` is expected to fail.
+**Cost.** Six more probes at loading, and six for each of those digests. Such a model writes one small file, and after an edit has more former fingerprints to probe.
+
+**Open.** Nothing keeps the old vocabulary if the folder is read-only, or was edited before this release first loaded it. That firm must first roll out the present fingerprint, and undoing the edit seats it again. One case of the first test is expected to fail.
+
+**Rejected.** Waiving the fingerprint would seat weights that nothing has compared. A coordinator's pinned successor names the present model, but not which of its former arithmetics the seat has, and the reference could not ask for it.

@@ -8,6 +8,8 @@
 
 An existing seat names weights that no file held. So the first load now writes them into the adapter's folder, and later loads use them. The file's name is a digest of the base, ranks and scales, so no other base gets them. With MKL and PyTorch held to older instructions, a tiny PiSSA and a tiny OLoRA adapter each had another fingerprint without the file, and their own with it.
 
+That file has [checksums](bug-wrong-88-damaged-residuals.md).
+
 **Cost.** Four bytes of disk for each adapted weight, which is about 28 GB if all of a 7B model is adapted, and one more reading of the base at each load. If the first load of a shared folder is on another kind of processor, the seated server is refused until the file is deleted.
 
 **Tests.** `test_a_seated_pissa_adapter_is_the_same_model_on_another_processor`, `test_a_model_whose_scores_follow_the_processor_gets_no_new_seat` and `test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check`.

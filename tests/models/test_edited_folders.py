@@ -43,14 +43,18 @@ async def test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_chan
     assert len(known) == 1
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-56: it is in 0.4's fingerprint")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-56: nothing kept the old one")
 
 
-@pytest.mark.parametrize("edit", [EDITS[0], pytest.param(EDITS[1], marks=OPEN)])
-async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tmp_path, edit):
+@pytest.mark.parametrize(
+    ("edit", "kept"), [(EDITS[0], True), (EDITS[1], True), pytest.param(EDITS[1], False, marks=OPEN)]
+)
+async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tmp_path, edit, kept):
     save_tiny(folder := tmp_path / "model", eos_token_id=0 if "ends" in edit else None)
     add_conventions(folder)
     released = offers_of(load_model(folder), 1)[0 if "ends" in edit else 1]
+    if not kept:  # It is read-only, or only 0.4 has loaded it.
+        (folder / "enbanc-first-vocabulary").unlink()
     add_conventions(folder, **edit)
     offer = {each.model: each for each in offers_of(load_model(folder), 1)}.get(released.model)
     async with await open_store(str(tmp_path / "store.db")) as store:
@@ -59,6 +63,9 @@ async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tm
         assert offer
         probe = await trust.as_pinned("a", offer.model, offer.probe, offer.earlier_probes)
         assert await pin(probe, bare_probe=offer.bare_probe)
+    save_tiny(folder, eos_token_id=0 if "ends" in edit else None, seed=1)
+    add_conventions(folder, **edit)
+    assert released.model not in load_model(folder).by_fingerprint()
 
 
 @pytest.mark.parametrize("whole", [False, True], ids=["begun", "ended"])

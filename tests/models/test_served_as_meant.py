@@ -2,6 +2,8 @@
 
 import json
 import os
+import tempfile
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
@@ -131,11 +133,15 @@ def test_a_seated_pissa_adapter_is_the_same_model_on_another_processor(tmp_path,
     monkeypatch.setattr(torch.linalg, "svd", rounded_otherwise)
     assert seated in load_model(tmp_path / "adapter").by_fingerprint()
     [kept] = (tmp_path / "adapter").glob("residuals-*")
-    kept.write_bytes(kept.read_bytes()[:-1])
-    with pytest.raises(ModelError, match="copy it again"):
-        load_model(tmp_path / "adapter")
+    whole = kept.read_bytes()
+    for damaged in whole[:-1], whole[:-4] + bytes([whole[-4] ^ 1]) + whole[-3:], whole[:-512] + bytes(512):
+        kept.write_bytes(damaged)
+        with pytest.raises(ModelError, match="copy it again"):
+            load_model(tmp_path / "adapter")
+    os.utime(left := Path(tempfile.mkdtemp(dir=kept.parent, prefix=".residuals-")), (0, 0))
     save_tiny(tmp_path / "base", initializer_range=0.2)  # They are not this base's.
     assert seated not in load_model(tmp_path / "adapter").by_fingerprint()
+    assert not left.exists()
 
 
 @pytest.mark.heavy

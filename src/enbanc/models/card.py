@@ -1,5 +1,6 @@
 """What every model folder tells about itself: which back end reads it, and its tokenizer."""
 
+import contextlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import msgspec
 from enbanc.domain.hub_tokenizer import pack, pack_format_1
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.files import write_private
 from enbanc.models.adapters import ADAPTER_CONFIG, base_of
 from enbanc.models.errors import ModelError as ModelError
 from enbanc.models.errors import read_json as read_json
@@ -17,6 +19,7 @@ CARD = "enbanc.json"
 TOKENIZER = "tokenizer"
 _HUB_CONFIG, _GENERATION_CONFIG = "config.json", "generation_config.json"
 _TEMPLATE = "chat_template.jinja"
+_FIRST_VOCABULARY = "enbanc-first-vocabulary"
 
 
 class Card(msgspec.Struct, frozen=True):
@@ -104,7 +107,19 @@ def fingerprinted_vocabularies(folder: Path) -> list[Vocabulary]:
     released = format_1_tokenizer(folder).vocabulary
     if not released.splitter:
         return [released]
-    return [Vocabulary(released.splitter, released.size, 0, ()), released]
+    bare = Vocabulary(released.splitter, released.size, 0, ())
+    return list(dict.fromkeys([bare, released, _first_seen(folder / _FIRST_VOCABULARY, released)]))
+
+
+def _first_seen(file: Path, vocabulary: Vocabulary) -> Vocabulary:
+    """As it was before any edit of the conventions. A roster may have the fingerprint that covers that."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        if not file.exists():
+            write_private(file, msgspec.json.encode(vocabulary))
+            file.chmod(0o644)
+        if (first := msgspec.json.decode(file.read_bytes(), type=Vocabulary)).shares_tokens(vocabulary):
+            return first
+    return vocabulary
 
 
 def roster_tokenizer(fingerprint: str, rosters: Path, models: Sequence[Path]) -> Tokenizer:

@@ -74,7 +74,8 @@ class TransformersModel(Model):
         windows = [layer.window for layer in self._layers]
         identity = self.context, network.digest, profile, steps, windows, network.short_context
         self.fingerprint, *others = (_fingerprint((ARITHMETIC, each, *identity)) for each in vocabularies)
-        released = self._as_released(network, vocabularies[-1], steps) if network.graph.is_plain() else []
+        whole = (vocabularies[1:] or vocabularies) if network.graph.is_plain() else []
+        released = self._as_released(network, whole, steps) if whole else []
         self.formers = [*map(self._named, others), *released]
 
     def widened(self) -> "TransformersModel":
@@ -166,13 +167,14 @@ class TransformersModel(Model):
         self.state_bytes = shape.state_elements * width
         self.open_tokens = self._room = self._budget // (shape.page_elements * width) * PAGE
 
-    def _as_released(self, network: Network, vocabulary: Vocabulary, steps: bytes) -> list[Model]:
+    def _as_released(self, network: Network, vocabularies: list[Vocabulary], steps: bytes) -> list[Model]:
         """This model as 0.3 and as 0.2 computed and named it."""
         wide = self.widened()
         wide.context = network.cut_context
-        identity = (_FLOAT32_ARITHMETIC, vocabulary, wide.context, network.digest, wide._profile())
+        rest = wide.context, network.digest, wide._profile()
         graphs = dict.fromkeys(filter(None, (steps, network.reversed_graph)))
-        known = [*((*identity, graph) for graph in graphs), identity]
+        ends: list[tuple[bytes, ...]] = [*((graph,) for graph in graphs), ()]
+        known = [(_FLOAT32_ARITHMETIC, each, *rest, *end) for each in vocabularies for end in ends]
         return [wide._named(_fingerprint(each)) for each in known]
 
     def _named(self, fingerprint: str) -> Model:

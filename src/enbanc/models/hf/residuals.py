@@ -7,6 +7,7 @@ import hashlib
 import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +21,7 @@ from enbanc.files import sync_folder
 from enbanc.models.errors import ModelError
 from enbanc.models.hf.lazy import opened, reader
 
+_SCRATCH, _ABANDONED_S = ".residuals-", 3600
 _log = structlog.get_logger()
 
 
@@ -40,17 +42,34 @@ def settle(adapted: Any, folder: Path, base: bytes, mode: int) -> None:
         return
     try:
         with opened(path) as held:
+            checksums = held.metadata() or {}
             for name, weight in weights.items():
-                weight.data = held.get_tensor(name).view(weight.shape)
+                if _checksum(path, name, tensor := held.get_tensor(name)) != checksums.get(name):
+                    raise ModelError(f"{name} does not match its checksum")
+                weight.data = tensor.view(weight.shape)
     except (ModelError, OSError, RuntimeError, SafetensorError) as error:
-        raise ModelError(f"{path} cannot be read: copy it again from the first server") from error
+        raise ModelError(
+            f"{path} is damaged or cannot be read: copy it again from another server, "
+            "or delete it and load the folder on the kind of machine that first served it"
+        ) from error
+
+
+def _checksum(path: Path, name: str, tensor: torch.Tensor) -> str:
+    """It covers the file's name too, which stands for the base."""
+    digest = hashlib.sha256(f"{path.name} {name} {tensor.dtype}".encode())
+    digest.update(tensor.detach().view(torch.uint8).numpy())
+    return digest.hexdigest()
 
 
 def _write(path: Path, tensors: dict[str, torch.Tensor], mode: int) -> None:
+    for left in path.parent.glob(f"{_SCRATCH}*"):  # by a load that was killed
+        if time.time() - left.stat().st_mtime > _ABANDONED_S:
+            shutil.rmtree(left, ignore_errors=True)
     if shutil.disk_usage(path.parent).free < 2 * sum(each.nbytes for each in tensors.values()):
         raise OSError(f"there is too little room for {path}")
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=".residuals-") as scratch:
-        save_file(tensors, whole := Path(scratch, path.name))
+    checksums = {name: _checksum(path, name, tensor) for name, tensor in tensors.items()}
+    with tempfile.TemporaryDirectory(dir=path.parent, prefix=_SCRATCH) as scratch:
+        save_file(tensors, whole := Path(scratch, path.name), checksums)
         whole.chmod(mode)
         sync_folder(whole)
         os.replace(whole, path)
