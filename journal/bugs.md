@@ -436,6 +436,9 @@ The README's known issues say which are still open.
 - [WRONG-71: a stopped revision doubled or dropped a sentence that moved within another](bug-wrong-71-moved-within-another.md)
 - [WRONG-74: an item's number disguised a move in a stopped revision](bug-wrong-74-numbered-items.md)
 - [WRONG-82: the words after an abbreviation confirmed a change](bug-wrong-82-abbreviations.md)
+- [WRONG-86: lists of a server that failed its probes while cut off still decided tokens](bug-wrong-86-lists-of-an-absent-firm.md)
+- [WRONG-87: a twin that was away never heard of a dispute that the store lacked](bug-wrong-87-forgotten-disputes.md)
+- [WRONG-88: a damaged file of factorised weights loaded as another model](bug-wrong-88-damaged-residuals.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)
@@ -594,6 +597,7 @@ The README's known issues say which are still open.
 - [STOP-84: a sound heir condemned itself after its primary's catalogue went blank](bug-stop-84-overtaken-check.md)
 - [STOP-85: a first change of members never began if the address already had the new list](bug-stop-85-new-list-in-the-address.md)
 - [STOP-86: lost triggers that make checksums went unnoticed](bug-stop-86-lost-makers.md)
+- [STOP-88: a server that kept failing its probes kept long texts from starting](bug-stop-88-endless-drops.md)
 - [OTHER-58: a short result file asked for a repair that cannot help](bug-other-58-short-result-file.md)
 - [LEAK-74: a company's first word stayed readable in plain statements](bug-leak-74-first-word-in-statements.md)
 - [LEAK-75: deleting two sources at once stranded a prefill's holder](bug-leak-75-stranded-holder.md)
