@@ -1,4 +1,4 @@
-"""A server's latest doubts, on its disk. Its next process repeats them to whoever was away or has forgotten."""
+"""A server's latest doubts, on its disk. Its next process repeats them to whoever has missed them."""
 
 from pathlib import Path
 
