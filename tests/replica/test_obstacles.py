@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 from pathlib import Path
 from unittest.mock import AsyncMock
@@ -213,10 +214,14 @@ async def test_a_node_ends_after_a_fault_of_its_own_whatever_holds_it(trio: Trio
     _, standby, _ = await trio.healthy()
     restart_with(trio, standby, tmp_path, DEAF + "import enbanc.replica.stopping as s; s._LAST_S = 1")
     await trio.healthy()
-    since = len(trio.log(standby))
+    since, family = len(trio.log(standby)), trio.tree(standby)
     trio.program(standby, "read line").kill()
     await until(lambda: trio.ended(standby))
     assert "has not stopped cleanly" in trio.log(standby)[since:]
+    try:
+        await until(lambda: not any(map(processes.is_alive, family)))
+    finally:
+        processes.send(family, signal.SIGKILL)
     trio.start(standby)
 
 
@@ -257,3 +262,19 @@ async def test_a_first_change_begins_though_the_address_already_lists_the_new_no
     with pytest.raises(EOFError):
         await changes.change(postgres_address(new, tmp_path), new, pytest.fail, force=False)
     told.assert_called_once_with(["c:1"], tmp_path, changes.CHANGE, new)
+
+
+async def test_a_first_change_is_forced_though_the_address_already_lists_the_new_nodes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    present, new = Members.of(["a:1", "b:1", "c:1"]), ["a:1", "b:1", "d:1"]
+    heard = {at: Status(name=at, address=at, role="waiting", members=present, recorded=True) for at in new}
+    heard["d:1"] = Status(name="d:1", address="d:1", role="waiting", members=Members.of(new))
+    survey = AsyncMock(side_effect=lambda nodes, _: [*map(heard.get, nodes)])
+    for module in "election.changes", "health.status":
+        monkeypatch.setattr(f"enbanc.replica.{module}.survey", survey)
+    monkeypatch.setattr(changes, "_PATIENCE_S", -1)
+    monkeypatch.setattr(changes, "_tell_all", told := AsyncMock(side_effect=EOFError))
+    with pytest.raises(EOFError):
+        await changes.change(postgres_address(new, tmp_path), new, pytest.fail, force=True)
+    told.assert_called_once_with(new, tmp_path, changes.FORCE, present.forced(new, heard["a:1"].promised))

@@ -23,6 +23,10 @@ from tests.replica.trio import Trio
 pytestmark = pytest.mark.heavy
 
 PAGE, ROWS = 8192, 2000
+EVICT = """BEGIN; SET LOCAL search_path = public; CREATE EXTENSION pg_prewarm;
+    CREATE UNLOGGED TABLE public.large WITH (fillfactor = 10)
+        AS SELECT repeat('x', 900) FROM generate_series(1, 12000);
+    SELECT pg_prewarm('public.large') FROM generate_series(1, 10); ROLLBACK"""
 
 
 def overwritten(at: int, content: bytes) -> Callable[[Path], None]:
@@ -86,12 +90,7 @@ async def rows(trio: Trio, index: int) -> int:
 async def evict(trio: Trio, index: int) -> None:
     """Pushes everything out of PostgreSQL's cache, with a table that is larger."""
     async with superuser(trio, index) as admin:
-        await admin.execute(
-            """BEGIN; SET LOCAL search_path = public; CREATE EXTENSION pg_prewarm;
-            CREATE UNLOGGED TABLE public.large WITH (fillfactor = 10)
-                AS SELECT repeat('x', 900) FROM generate_series(1, 12000);
-            SELECT pg_prewarm('public.large') FROM generate_series(1, 10); ROLLBACK"""
-        )
+        await admin.execute(EVICT)
 
 
 @pytest.mark.parametrize("name", HARMS)

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from enbanc.replica.archive import repository
+from enbanc.replica.archive.catalog import STANZA
 from enbanc.replica.election.timelines import History, Timelines, is_history
 from tests.replica.test_archive import command
 from tests.replica.test_offsite import shipped
@@ -51,6 +53,28 @@ def test_a_mark_and_another_timeline_of_the_same_number_are_no_damage(tmp_path: 
 def test_free_text_that_rotted_under_a_release_is_dropped(tmp_path: Path) -> None:
     timelines, file, _ = with_history(tmp_path, TEXT.replace(b"no r", b"no \xf2", 1))
     assert is_history(file.read_bytes()) and timelines.history(3) == History.parse(3, TEXT.decode())
+
+
+@pytest.mark.parametrize(
+    "rotten",
+    [
+        pytest.param(bytes(len(TEXT)), id="blank"),
+        pytest.param(TEXT.replace(b"/5", b".5"), id="garbled"),
+        pytest.param(
+            TEXT.replace(b"A28", b"A38"),
+            id="another digit",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="STOP-90: either may be right"
+            ),
+        ),
+    ],
+)
+def test_a_history_that_rotted_under_a_release_is_mended_from_the_archive(
+    tmp_path: Path, rotten: bytes
+) -> None:
+    (archived := tmp_path / repository.FOLDER / "archive" / STANZA / "15-1").mkdir(parents=True)
+    (archived / "00000003.history").write_bytes(TEXT)
+    assert with_history(tmp_path, rotten)[1].read_bytes() == TEXT
 
 
 async def status_after_a_flip(root: Path, before: bytes, bit: int, *, cold: bool) -> str:

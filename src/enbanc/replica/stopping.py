@@ -7,6 +7,7 @@ import signal
 import threading
 from collections.abc import Collection, Iterator
 
+import psutil
 import structlog
 
 _AGAIN_S = 2.0
@@ -47,7 +48,11 @@ def bounded() -> Iterator[None]:
 
 
 def _abandon() -> None:
+    """It may be stopping because the tether, which would end its programs, was killed."""
     try:
         structlog.get_logger().error(f"exiting, since this node has not stopped cleanly in {_LAST_S:g} s")
+        for program in psutil.Process().children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                program.kill()
     finally:
         os._exit(1)

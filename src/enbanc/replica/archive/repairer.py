@@ -41,7 +41,7 @@ _END_SEGMENT = """
     SELECT (pg_switch_wal() - '0/0')::bigint FROM pg_logical_emit_message(false, 'enbanc', '')"""
 _KEEP_CATALOGUE = f"SET LOCAL allow_system_table_mods = on; {FORBID_TRUNCATION.format('pg_catalog')}"
 _INDEXES = """
-    SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
+    SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class ON indrelid IN (pg_class.oid, reltoastrelid)
     WHERE indisvalid AND relnamespace = to_regnamespace('enbanc')"""
 _UPSERTED = "inventory", "documents", "users", "choice_versions"
 _SUPERSEDED = """

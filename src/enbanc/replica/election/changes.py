@@ -52,7 +52,7 @@ async def change(store: str, wanted: Sequence[str], report: Callable[[str], None
 async def _present(store: str) -> tuple[Members, dict[int, Status]]:
     """Until the first change no list has a version, so the address's would pass for the store's own."""
     members, heard = await discover(store)
-    for own in (status.members for status in heard.values() if status.role in IN_SERVICE):
+    for own in (each.members for each in heard.values() if each.recorded or each.role in IN_SERVICE):
         if own and own.version == members.version and own.nodes != members.nodes:
             return await discover(postgres_address(list(own.nodes.values()), parse_address(store)[1]))
     return members, heard

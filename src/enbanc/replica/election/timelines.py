@@ -32,6 +32,8 @@ _MARK = re.compile(r"^# (\w+)\n+(\d+)\t", re.MULTILINE)
 _REASON = re.compile(rb"^(\d+\t[0-9A-F]+/[0-9A-F]+\t).*[^ -~\n].*", re.MULTILINE)
 """A fork whose free text is not printable."""
 _HISTORY_NAME = "[0-9A-F]" * 8 + ".history"
+_ARCHIVED = "archive/archive/*/*"
+"""Where the node's archive has them. That mends one which was garbled before it had a copy."""
 _GUARDED = 3
 """So many of the newest histories. Each includes the earlier ones."""
 
@@ -167,7 +169,10 @@ class Timelines:
         if not (content := self._sound(number)):
             if self._copies(number):
                 return False
-            if not is_history(content := _REASON.sub(rb"\1?", _content(self.history_file(number)))):
+            file = self.history_file(number)
+            sources = itertools.chain([file], self._folder.glob(f"{_ARCHIVED}/{file.name}"))
+            texts = (_REASON.sub(rb"\1?", _content(each)) for each in sources)
+            if not (content := next(filter(is_history, texts), b"")):
                 return True  # PostgreSQL judges it.
         with contextlib.suppress(OSError):  # a full disk goes without
             self._keep(number, content)

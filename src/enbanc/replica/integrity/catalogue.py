@@ -6,13 +6,14 @@ standby ignores those marks until it is promoted, so a new primary rebuilds the 
 """
 
 import contextlib
+from collections.abc import Iterator
 
 import asyncpg
 import structlog
 
 from enbanc.replica.integrity import pages
 from enbanc.replica.postgres.disk import Disk
-from enbanc.replica.postgres.settings import GUARDED
+from enbanc.replica.postgres.settings import GUARDED, logins_without_indexes
 from enbanc.store.postgres.servers import Connection, glance
 
 _PATIENCE_S = 30.0
@@ -23,7 +24,7 @@ _INDEXES = f"""
                  WHERE indrelid < 16384 AND {_HAS.format("amcheck")})"""
 _DISCONNECT = """
     SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
-    WHERE datname = 'enbanc' AND backend_type = 'client backend' AND pid <> pg_backend_pid()"""
+    WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"""
 """A connection remembers which rows it did not find."""
 _IS_GUARDED = "SELECT FROM pg_event_trigger WHERE evtname = 'enbanc_guard'"
 _GUARD = f"""
@@ -49,24 +50,37 @@ async def mend(node: str, disk: Disk) -> None:
 
     A rebuilt index replaces each standby's, so it must come from a catalogue that is otherwise sound.
     """
-    try:
-        with contextlib.ExitStack() as stack:
+    with _until_damage(), contextlib.ExitStack() as stack:
+        stack.callback((admin := await pages.login(node, disk, by_index=False)).terminate)
+        if not await _broken_indexes(admin):
+            return
+    with _until_damage(), contextlib.ExitStack() as stack:
+        with logins_without_indexes(disk):
             stack.callback((admin := await pages.login(node, disk, by_index=False)).terminate)
-            await admin.execute(_SETTINGS)
-            (indexes,) = await glance(admin, _INDEXES, _PATIENCE_S)
-            broken = [index for index in indexes if await _lacks_rows(admin, index)]
-            if not broken:
+            if not (broken := await _broken_indexes(admin)):
                 return
-            if (found := await pages.damage(node, disk, by_index=False)) and not isinstance(
-                found, pages.LostPage
-            ):
+            found = await pages.damage(node, disk, by_index=False)
+            if found and not isinstance(found, pages.LostPage):
                 return
             log.warning("rebuilding indexes of the catalogue", indexes=broken)
-            for statement in *(f"REINDEX INDEX {index}" for index in broken), _DISCONNECT:
-                await glance(admin, statement, _PATIENCE_S)
+            for index in broken:
+                await glance(admin, f"REINDEX INDEX {index}", _PATIENCE_S)
+        await glance(admin, _DISCONNECT, _PATIENCE_S)
+
+
+@contextlib.contextmanager
+def _until_damage() -> Iterator[None]:
+    try:
+        yield
     except asyncpg.PostgresError as error:
         if not pages.shows_damage(error):
             raise
+
+
+async def _broken_indexes(admin: Connection) -> list[str]:
+    await admin.execute(_SETTINGS)
+    (indexes,) = await glance(admin, _INDEXES, _PATIENCE_S)
+    return [index for index in indexes if await _lacks_rows(admin, index)]
 
 
 async def _lacks_rows(admin: Connection, index: str) -> bool:

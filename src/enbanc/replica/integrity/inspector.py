@@ -5,6 +5,7 @@ that an election cannot do without is *reprieved*: it votes, and if it wins it r
 """
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Callable
 
@@ -70,6 +71,9 @@ class Inspector:
             await asyncio.sleep(POLL_S)
             before, reading = reading, member.reading
             self.cut_short += bool(self.undecided and before and not reading)
+            if not reading and member.has_claimed:  # Its indexes may hide the role that would read it.
+                with contextlib.suppress(*LOST):
+                    await catalogue.mend(self._config.node, self._disk)
             if not reading or member.damaged or (self.undecided and reading.recovering):
                 continue
             whole = not (self._rest() and (time.monotonic() < due or member.duty() == "slow standby"))

@@ -34,6 +34,8 @@ _OUTCOMES_S = 60.0
 """A long check returns to `pg_xact` this often, while the log since its last visit is still there."""
 _BAD_FILES = ("XX", "58P01", "58030", "3D000", "22023", "42P01", "42703", "42704", "42883")
 """Error codes: corrupt, missing or unreadable files, or a catalogue that lacks what these queries name."""
+NO_ROLE = 'role "postgres" does not exist'
+"""Its code is that of any refused login."""
 NO_ROOM = "could not write init file"
 """A login must sometimes write that cache, and on a full disk fails with the code for corruption."""
 _OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
@@ -189,7 +191,8 @@ async def login(node: str, disk: Disk, *, by_index: bool = True) -> Connection:
 
 
 def shows_damage(error: asyncpg.PostgresError) -> bool:
-    return str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM)
+    bad_file = str(error.sqlstate).startswith(_BAD_FILES) and not str(error).startswith(NO_ROOM)
+    return bad_file or str(error) == NO_ROLE
 
 
 async def _look(node: str, disk: Disk, rest: Callable[[], float], *, by_index: bool) -> str:

@@ -281,6 +281,11 @@ class Disk:
             return process.name() == "postgres" and psutil.Process() in process.parents()
         return False
 
+    def reload(self) -> None:
+        """Makes PostgreSQL read its settings, though nobody can log in."""
+        if self.has_postmaster:
+            os.kill(postmaster(self.data), signal.SIGHUP)
+
     async def is_shut_out(self) -> bool:
         return await savepoints.shut_out(self.programs, self.data, await self._control())
 

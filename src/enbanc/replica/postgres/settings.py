@@ -1,6 +1,7 @@
 """PostgreSQL's settings. Patroni includes them in its own file, which adds whom to follow."""
 
-from collections.abc import Iterable, Mapping
+import contextlib
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
 from enbanc.replica.config import StoreConfig
@@ -18,6 +19,7 @@ GUARDED = "enbanc.guarded"
 Duty = Literal["primary", "standby", "slow standby"]
 _Values = Mapping[str, object]
 _OURS = "postgresql.base.conf"
+_LOGINS = "logins.conf"
 _ACCESS = """
 hostssl enbanc enbanc all cert clientname=DN map=enbanc
 hostssl all,replication postgres all cert clientname=DN map=enbanc
@@ -56,6 +58,18 @@ NOBODY = any_of(1, ["nobody"])
 """An empty setting would mean that one disk is enough."""
 
 
+@contextlib.contextmanager
+def logins_without_indexes(disk: Disk) -> Iterator[None]:
+    """A login looks its role and its database up before it heeds any setting of its own."""
+    try:
+        disk.write(disk.settings / _LOGINS, "ignore_system_indexes = on\n")
+        disk.reload()
+        yield
+    finally:
+        disk.write(disk.settings / _LOGINS, "")
+        disk.reload()
+
+
 class Settings:
     def __init__(self, config: StoreConfig, bind: str, disk: Disk) -> None:
         self.duty: Duty = "standby"
@@ -63,6 +77,7 @@ class Settings:
         self.inspected = False
         self._disk = disk
         self._fixed = SHARED | {
+            "include": disk.settings / _LOGINS,
             "listen_addresses": bind,
             "port": address.split(config.node)[1],
             "cluster_name": SCOPE,
@@ -106,6 +121,7 @@ class Settings:
         files = {"postgresql.conf": f"include '{_OURS}'\n", "pg_hba.conf": _ACCESS, "pg_ident.conf": _ROLES}
         for name, text in files.items():
             self._disk.write(self._disk.settings / name, text)
+        self._disk.write(self._disk.settings / _LOGINS, "")
         self.assume("standby")
 
     def assume(self, duty: Duty, nodes: str = "", inspected: bool = False) -> None:
