@@ -604,3 +604,7 @@ The README's known issues say which are still open.
 - [STOP-87: a short draft put a contract off for 30 s](bug-stop-87-put-off-contract.md)
 - [STOP-48: the pauses that were seen once, and the attempts to repeat them](bug-stop-48-untraced.md)
 - [OTHER-59: `enbanc chaos` refused firms with several servers](bug-other-59-chaos-servers.md)
+- [STOP-89: a blank page of the primary's roles locked everybody out of every node](bug-stop-89-hidden-superuser.md)
+- [STOP-90: a history of timelines that had rotted before the upgrade stopped writes (partly open)](bug-stop-90-history-rotted-earlier.md)
+- [STOP-92: a first forced change of members never began if the address had the new list](bug-stop-92-forced-first-change.md)
+- [OTHER-60: a store node's programs outlived it](bug-other-60-abandoned-programs.md)
