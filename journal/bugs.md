@@ -439,6 +439,7 @@ The README's known issues say which are still open.
 - [WRONG-86: lists of a server that failed its probes while cut off still decided tokens](bug-wrong-86-lists-of-an-absent-firm.md)
 - [WRONG-87: a twin that was away never heard of a dispute that the store lacked](bug-wrong-87-forgotten-disputes.md)
 - [WRONG-88: a damaged file of factorised weights loaded as another model](bug-wrong-88-damaged-residuals.md)
+- [WRONG-91: a coordinator that had missed a dispute seated the convicted server](bug-wrong-91-stale-coordinator.md)
 - [WRONG-63: a line that ran again gave an old session's id to another text](bug-wrong-63-reused-ids.md)
 - [WRONG-64: `enbanc batch` sent a Markdown fence as a prompt](bug-wrong-64-markdown-fence.md)
 - [WRONG-66: `enbanc batch` still misread common files](bug-wrong-66-more-prompt-files.md)

@@ -57,6 +57,34 @@ async def test_no_score_from_before_a_twins_doubt_decides_a_token(court: Court, 
     assert bool(engine.step(time.monotonic()).decided) == (doubt == "none")
 
 
+@pytest.mark.parametrize("settled", [False, True])
+@pytest.mark.parametrize("told_by", ["a hello", "a report"])
+async def test_a_server_whose_doubt_was_missed_has_no_seat_until_the_store_is_read(
+    court: Court, told_by: str, settled: bool
+) -> None:
+    standings, vetting, doubts = (
+        Standings(court.store),
+        Vetting(court.store, court.links),
+        frozenset([(0, 7)]),
+    )
+    await before(server := await court.join(HELLO), Serve)
+    await vetting.review()
+    await standings.dispute(SERVER, "it disagreed", 7)
+    if settled:
+        await standings.acquit(SERVER, 7)
+    if told_by == "a hello":
+        server.close("the link is lost")
+        await until(lambda: not court.links.servers)
+        server = await court.join(replace(HELLO, doubts=doubts))
+        await until(lambda: court.links.servers)
+    server.send(ServerReport(sent_at=1, doubts=doubts))
+    while (await before(server, Echo))[-1].sent_at != 1:
+        pass
+    assert not court.panel.seats
+    await vetting.review()
+    assert bool(court.panel.seats) == settled
+
+
 async def test_a_settled_dispute_that_a_server_still_holds_is_not_opened_again(court: Court) -> None:
     standings, vetting = Standings(court.store), Vetting(court.store, court.links)
     await standings.dispute(SERVER, "it disagreed", 7)

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from enbanc.config import WorkerConfig
+from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.domain.settings import Settings
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Accused, Recorded
@@ -41,6 +42,8 @@ async def test_a_servers_next_process_repeats_a_doubt_before_it_is_seated(court:
     court.links.on_distrust = lambda _: seats_when_distrusted.append(len(court.panel.seats))
     running = asyncio.create_task(server(credentials, court.address).run(asyncio.Event()))
     try:
+        await until(lambda: court.links.servers)
+        await Vetting(court.store, court.links).review()
         await until(lambda: court.panel.seats)
         assert seats_when_distrusted == [0]
         assert court.links.doubts["a"] == first.scorer.exchange.doubts

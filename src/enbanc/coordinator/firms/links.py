@@ -122,6 +122,8 @@ class Links:
         """When each server that has left was last heard."""
         self.doubts: defaultdict[str, set[Doubt]] = defaultdict(set)
         """By firm."""
+        self.unvetted: dict[ServerId, float] = {}
+        """When each was named in a doubt that we had missed. The store may have a dispute of it."""
         self.probes: dict[_Claim, bool] = {}
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
@@ -189,6 +191,21 @@ class Links:
                     server.tell_doubts(news)
             self._distrust(firm)
         return bool(news)
+
+    def hear_doubts(self, firm: str, doubts: frozenset[Doubt]) -> None:
+        """From a server. One that they name gets no work, whose states would spread, until it is `vetted`."""
+        named = {ServerId(firm, number) for number, _ in doubts - self.doubts[firm]}
+        self.unvetted |= dict.fromkeys(named, time.monotonic())
+        self.doubt(firm, doubts)
+        for server in named & self.servers.keys():
+            self.servers[server].review()
+
+    def vetted(self, read_at: float) -> None:
+        """We have heeded a reading of the store that began then."""
+        for server in [server for server, at in self.unvetted.items() if at <= read_at]:
+            del self.unvetted[server]
+            if server in self.servers:
+                self.servers[server].review()
 
     def suspend(self, disputed: dict[ServerId, str]) -> None:
         """Unseat exactly these servers, and discard all that their firms have answered."""
@@ -275,7 +292,7 @@ class Downlink(Channel[FromWorker]):
             case ServerReport() if self.hello:
                 self._report = message
                 self.working_at = self.heard_at if message.in_long_pass else self.working_at
-                self._links.doubt(self.hello.firm, message.doubts)
+                self._links.hear_doubts(self.hello.firm, message.doubts)
                 self._echo(message)
                 if message.rests:
                     self.rest(link.REST_S)
@@ -398,7 +415,8 @@ class Downlink(Channel[FromWorker]):
         name = ServerId(hello.firm, hello.server)
         disputed, tenure = name in links.disputed, links.tenures.get(name, Tenure())
         spent = hello.process in tenure.spent
-        entitled = not disputed and hello.process in (tenure.holder, 0)  # Release 0.3 names no process.
+        barred = disputed or name in links.unvetted
+        entitled = not barred and hello.process in (tenure.holder, 0)  # Release 0.3 names no process.
         for lane, (panel, seat) in list(self._lanes.items()):
             if not entitled or panel not in links.panels.values() or isinstance(panel.match(hello), str):
                 del self._lanes[lane], self._carriers[lane], self.publishers[lane]
@@ -420,7 +438,7 @@ class Downlink(Channel[FromWorker]):
                     if other.model == offer.model and other.successor:
                         successors[other.model] = other.successor
                         objections.append(f"its model {other.successor} will take that place")
-            elif not (entitled or disputed or spent):
+            elif not (entitled or barred or spent):
                 self._run(self._take_number(name, hello.process))
             elif entitled and panel not in seated:
                 if self._next_lane not in LANES:
@@ -547,7 +565,7 @@ class Downlink(Channel[FromWorker]):
             rival.close("it has connected again")
         _log.info("server joined", server=str(name))
         self.hello, self.ponged_at = hello, self.heard_at
-        self._links.doubt(hello.firm, hello.doubts)
+        self._links.hear_doubts(hello.firm, hello.doubts)
         self.tell_doubts(frozenset(self._links.doubts[hello.firm]) - hello.doubts)
         self._links.servers[hello.firm, hello.server] = self
         self.ping()  # to time the link while it is empty

@@ -82,6 +82,7 @@ class Vetting:
         for server, number in earlier:
             links.doubt(server.firm, [(server.number, number)])
         links.suspend(self._reasons() | stored.disputes)
+        links.vetted(began)
         self._read_at = began
         self._read.set()
         present = {
