@@ -6,7 +6,7 @@
 
 **Fix.** The store keeps the numbers of each server's last eight disputes, settled or not. A coordinator tells each of the firm's servers of them all before it seats it, and of any that it reads later. A server that has taken states drops all that it has at each number that is new to it. The case then gave 0 of 9.
 
-**Test.** `test_a_twin_that_missed_a_dispute_drops_what_it_took`.
+**Test.** `test_a_twin_that_missed_a_dispute_drops_what_it_took`, which fails with the fix taken out.
 
 **Cost.** One more write for each dispute.
 

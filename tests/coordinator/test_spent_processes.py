@@ -126,6 +126,8 @@ async def test_a_twin_that_missed_a_dispute_drops_what_it_took(court: Court, mis
     worker.scorer.exchange.taken, lanes_when_dropped = 1, []
     worker.caches.forget_sessions = lambda: lanes_when_dropped.append(len(worker.routes))
     present = missed == "one that was found elsewhere"
+    if not missed.endswith("0.4"):  # Only a coordinator's first reading looks for those.
+        await vetting.review()
     await standings.dispute(SERVER, "it disagreed", 7)
     if missed.endswith("0.4"):
         await court.store.registry.delete(f"standing/tenure/{SERVER}")
