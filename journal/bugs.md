@@ -609,3 +609,4 @@ The README's known issues say which are still open.
 - [STOP-90: a history of timelines that had rotted before the upgrade stopped writes (partly open)](bug-stop-90-history-rotted-earlier.md)
 - [STOP-92: a first forced change of members never began if the address had the new list](bug-stop-92-forced-first-change.md)
 - [OTHER-60: a store node's programs outlived it](bug-other-60-abandoned-programs.md)
+- [OTHER-62: `FirmSlow` led nowhere for several slow firms, and misses a distant one](bug-other-62-slow-firms.md)
