@@ -107,6 +107,36 @@ def test_a_busy_firms_lawyers_are_told_of_the_other_firms_that_will_pass_them(us
     assert told_s == pytest.approx(last.began - asked_at, rel=0.35)
 
 
+def first_overload() -> tuple[Model, Job]:
+    """Of a small cluster, with the last who came."""
+    model = Model(session_s=1 / 100, token_s=1e-5)
+    model.step_s = 0.5
+    model.run(30)
+    for _ in range(80):
+        last = model.submit(prompt=10, length=400)
+        model.run(0.5)
+    return model, last
+
+
+def assert_waits(model: Model, job: Job, expected_s: float) -> None:
+    asked_at = model.now
+    while job.began is None:
+        model.run(1)
+    assert expected_s == pytest.approx(job.began - asked_at, rel=0.35)
+
+
+def test_the_wait_in_a_small_clusters_first_overload_is_as_promised() -> None:
+    model, last = first_overload()
+    assert_waits(model, last, model.gate.position(last.row.id).wait_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-89: refusals trust the first guess")
+def test_refusals_in_a_small_clusters_first_overload_go_by_the_real_wait() -> None:
+    model, _ = first_overload()
+    late = model.submit(prompt=10, length=400)
+    assert_waits(model, late, model.gate.prospect(late.row, at_best=True).wait_s)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="WRONG-78: a session's length is partly assumed"
 )
@@ -116,10 +146,7 @@ def test_the_wait_is_as_promised_though_few_sessions_have_ended(length: int) -> 
     model.step_s = 1
     last = [model.submit(length=length) for _ in range(4 * (10 + 1200 // length))][-1]
     model.run(100)
-    told_s, asked_at = model.gate.position(last.row.id).wait_s, model.now
-    while last.began is None:
-        model.run(1)
-    assert told_s == pytest.approx(last.began - asked_at, rel=0.35)
+    assert_waits(model, last, model.gate.position(last.row.id).wait_s)
 
 
 def test_she_is_promised_no_wait_until_a_queue_has_shown_what_the_others_leave() -> None:

@@ -91,6 +91,21 @@ def test_long_drafts_keep_nobody_out_of_a_slow_cluster_that_has_room(drafts: int
     assert all(job.written for job in others)
 
 
+@pytest.mark.parametrize(("drafts", "idle_speed", "crowd"), [(30, 2, 60), (5, 12, 200)])
+def test_a_slow_cluster_that_has_room_tells_nobody_to_wait_five_minutes(
+    drafts: int, idle_speed: float, crowd: int
+) -> None:
+    model = Noisy("latency", idle_speed)
+    model.run(120)
+    for _ in range(drafts):
+        model.submit(length=8000)
+    model.run(8)
+    last = [model.submit() for _ in range(crowd)][-1]
+    while last.began is None:
+        model.run(1)
+        assert model.gate.outlook().wait_s < 300
+
+
 def test_long_drafts_that_overload_a_cluster_are_joined_by_few_more() -> None:
     model = Noisy("links", 20)
     for _ in range(100):

@@ -116,7 +116,7 @@ class Admission:
                 await _await(self._hurry, _REVIEW_S - _SOONEST_S)
 
     def _refusal(self, session: Open) -> ApiError | None:
-        if (position := self.gate.prospect(session)) is None and session.tier != Tier.BULK:
+        if (position := self.gate.prospect(session, at_best=True)) is None and session.tier != Tier.BULK:
             return None
         config, (own, everybody) = self._config, self.gate.company(session)
         place, wait_s = position[:2] if position else (1, 0.0)

@@ -48,6 +48,8 @@ class Forecast:
         self.aim = aim
         self.inherited = 0
         """How many ran beside a queue that was there first. Others had found that to be the limit."""
+        self.was_full = False
+        """Whether a limit has been shown to buy speed."""
         self._output: float | None = None
         """As measured since the cluster was last unpressed."""
         self._best_output, self._pressed_s, self._proven = 0.0, 0.0, False
@@ -80,9 +82,14 @@ class Forecast:
         return max(0 if self._proven else guess, self._best_output)
 
     @property
-    def lasting_output(self) -> float:
-        """For a wait of minutes, which a few slow seconds say little about."""
+    def hoped_output(self) -> float:
+        """For a wait of minutes, which a few slow seconds say little about. The first guess lingers in it."""
         return max(self.output, self._usual_output)
+
+    @property
+    def lasting_output(self) -> float:
+        """The same, but no more than has been seen once the cluster has been full."""
+        return min(self.hoped_output, max(self.output, self._best_output) if self.was_full else math.inf)
 
     @property
     def _most_output(self) -> float:

@@ -218,15 +218,18 @@ class Gate:
                 return self._overtaken(self._position(band, ahead), band.line.turn_at(ahead))
         return None
 
-    def prospect(self, session: Open) -> Position | None:
-        """Where a new session would wait, and how long if nobody else came. None if it could start."""
+    def prospect(self, session: Open, *, at_best: bool = False) -> Position | None:
+        """Where a new session would wait, and how long if nobody else came. None if it could start.
+
+        A refusal goes by the wait `at_best`, since the first minutes know little of sessions' lengths.
+        """
         band = self._band(session)
         behind = band.contended or (band is self._bulk and self._lawyers.is_kept_waiting)
         if not behind and self._is_due(band, session) and self._fits(band, session):
             return None
         ahead = band.line.ahead_of_new(session)[0]
         fresh = band.newcomers.total() if ahead == len(band.line) else band.newcomers[session.user]
-        return self._position(band, ahead, fresh)
+        return self._position(band, ahead, fresh, at_best=at_best)
 
     def arrive(self, session: Open) -> Position | None:
         """Count a new session until the next review. None if it may start."""
@@ -390,6 +393,7 @@ class Gate:
             period = Period(seconds, lawyers.active + bulk.active, len(gains), sum(gains), self._read_s)
             if self._config.speed_floor:
                 self._trials.note(period, binds=binds)
+                forecast.was_full |= self._trials.is_full
 
     @property
     def _is_quiet(self) -> bool:
@@ -513,16 +517,17 @@ class Gate:
         wait_s = min(position.wait_s / left, worst_s)
         return position._replace(wait_s=wait_s, is_moving=position.is_moving and not is_guess)
 
-    def _position(self, band: _Band, ahead: int, fresh: int = 0) -> Position:
+    def _position(self, band: _Band, ahead: int, fresh: int = 0, *, at_best: bool = False) -> Position:
         """Behind so many of the band's line, and so many newcomers."""
         forecast, lawyers = self._forecast, self._lawyers
         place = max(ahead - band.started, 0) + fresh + 1
         places = min(self._config.max_sessions, self._bulk_places() if band is self._bulk else math.inf)
-        output = min(forecast.lasting_output, places * (forecast.speed or math.inf))
+        output = forecast.hoped_output if at_best else forecast.lasting_output
+        output = min(output, places * (forecast.speed or math.inf))
         sessions = place + band.line.sessions(ahead) - ahead
         wait_s = sessions * forecast.length / output + band.line.unread(ahead) * forecast.token_s
         if band is lawyers or not lawyers.waiting:
             stands = self._now - self._moved_at > max(_OVERDUE * wait_s / place, _STALL_S)
             return Position(place, wait_s, band is self._bulk, not (stands or self.is_stalled))
-        first = self._position(lawyers, len(lawyers.line), lawyers.newcomers.total())
+        first = self._position(lawyers, len(lawyers.line), lawyers.newcomers.total(), at_best=at_best)
         return Position(place + first.place - 1, wait_s + first.wait_s, True, first.is_moving)

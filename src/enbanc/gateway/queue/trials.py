@@ -157,6 +157,8 @@ class _Curve:
 class Trials:
     def __init__(self, floor: float, wanted: float, most: int) -> None:
         self.places = 0.0
+        self.is_full = False
+        """Whether somebody waits although a comparison shows that the sessions have no speed to spare."""
         self._floor, self._wanted, self._most = floor, wanted, most
         self._recent, self._curve = _Spell(_RECENT_S), _Curve()
         self._rest_s, self._trust_s, self._hold_s = _FIRST_REST_S, _FIRST_TRUST_S, _MEASURE_S
@@ -183,6 +185,7 @@ class Trials:
         self._curve.add(period)
         idle = self._idle_speed()
         aim = min(self._wanted, max(_OF_IDLE * idle, self._floor * (idle > _CLEARLY * self._floor)))
+        self.is_full = binds and recent.speed < _CLEARLY * aim
         if not binds:
             self._trial, self._mark = 0, (0.0, 0.0)
             self._rest_s, self._trust_s, self._hold_s = _FIRST_REST_S, _FIRST_TRUST_S, _MEASURE_S
