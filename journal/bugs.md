@@ -605,6 +605,7 @@ The README's known issues say which are still open.
 - [STOP-87: a short draft put a contract off for 30 s](bug-stop-87-put-off-contract.md)
 - [STOP-48: the pauses that were seen once, and the attempts to repeat them](bug-stop-48-untraced.md)
 - [OTHER-59: `enbanc chaos` refused firms with several servers](bug-other-59-chaos-servers.md)
+- [WRONG-89: in a gateway's first overload, waits were told ten times too short](bug-wrong-89-first-overload.md)
 - [STOP-89: a blank page of the primary's roles locked everybody out of every node](bug-stop-89-hidden-superuser.md)
 - [STOP-90: a history of timelines that had rotted before the upgrade stopped writes (partly open)](bug-stop-90-history-rotted-earlier.md)
 - [STOP-92: a first forced change of members never began if the address had the new list](bug-stop-92-forced-first-change.md)
