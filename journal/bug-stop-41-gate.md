@@ -30,3 +30,18 @@ On a crowded machine, speed that rose during a trial was taken for a change, and
 
 **Open.** After a rush the idle speed is still extrapolated. The worse of those two runs kept 0.86 of the speed: `test_it_keeps_the_speed_whatever_the_noise_after_a_rush`.
 A slow cluster that becomes a third quicker can keep its old aim for 20 minutes or more. Admission on a crowded machine needs more runs.
+
+## On a crowded machine
+
+The first tester's script pins two firms to two cores beside three busy loops, and starts 100 long drafts. It runs once with the floor and once without. Other work shared those cores, at a load of 17 to over 100.
+
+| Run | With the floor: sessions, tokens/s | With none | Four sessions alone afterwards, each |
+| --- | --- | --- | --- |
+| The script | 20, 102 | 100, 281 | |
+| Again | 33, 104 | 100, 946 | |
+| A copy whose loops outlast both halves | 44, 113 | 100, 245 | 3.5 and 6.6 |
+| That copy, in the other order | 100, 347 | 100, 292 | 6.4 and 5.1 |
+
+So by its own rule the script shows the bug in three runs of four, and **that is not mended**. But the halves met different machines: in the second run, three times the sessions were each three times as quick.
+In the third, the 44 had 0.73 of their own half's idle speed, near the two thirds that is aimed for. Three more runs with the floor, whose loops took less of the cores, kept 0.79 of an idle speed of 9.2, and about 10 tokens/s where it was 17 and 20.
+Whether the gate errs here needs a machine with no other work. No further change to the estimate of the idle speed was tried.
