@@ -6,8 +6,8 @@
 
 **Cause.** [LEAK-26's holder](bug-leak-26-hides-outlive-texts.md) was saved only in a matter.
 
-**Fix.** A prefill with sources saves one too, which refers to all its scopes and notes those sources. It goes when she deletes the prefill or the last of them, or by retention.
+**Fix.** A prefill with sources saves one too, which refers to its families and origins and notes those sources. It goes when she deletes the prefill or the last of them, or by retention.
 
 **Test.** `test_with_no_matter_a_prefills_hide_lasts_as_long_as_its_sources`, on both databases.
 
-**Cost.** If the last source was itself a prefill, or went with a batch's file, the terms stay until retention.
+**Cost.** If its sources were all prefills that enbanc erased, its terms stay until retention.

@@ -10,4 +10,4 @@
 
 **Test.** `test_it_is_hidden_where_html_or_a_link_escapes_it`.
 
-**Cost and limit.** Such a text is searched twice, and whole again if an escape is near or after a change. Detection still reads the text as it is, and `&amp;amp;` is unescaped only once.
+**Cost and limit.** Such a text is searched twice, and whole again if an escape is near or after a change. Detection still reads the text as it is.

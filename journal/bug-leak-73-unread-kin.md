@@ -8,4 +8,4 @@
 
 **Fix.** A family that was not read is looked up again. If it is still listed, the request gets 503.
 
-**Test.** `test_a_siblings_hide_that_only_the_inventory_lists_refuses_the_request`.
+**Test.** `test_a_siblings_hide_that_only_the_inventory_lists_refuses_the_request`. With the second look removed, it was seen to fail: the session started.

@@ -6,7 +6,7 @@
 
 **Cause.** A matter that had lasted counted as proof that nothing was erased. But a continuation is also bound by the kin of its origins.
 
-**Fix.** That proof holds only for a draft with no origin.
+**Fix.** That proof first held only for a draft with no origin. [LEAK-90](bug-leak-90-first-draft-undeleted.md) did away with it.
 
 **Test.** `test_a_draft_stays_deleted_if_its_kin_hid_a_term_later`.
 

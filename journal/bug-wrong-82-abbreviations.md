@@ -8,6 +8,6 @@
 
 **Fix.** A full stop before a word in lower case ends no sentence.
 
-**Test.** `test_the_words_after_an_abbreviation_confirm_no_change`.
+**Test.** `test_the_words_after_an_abbreviation_confirm_no_change`. Without this fix and [the next](bug-wrong-84-ends-of-additions.md), it was seen to fail: only the Landlord's sentence was left.
 
 **Limit.** An abbreviation before a capital or a number still ends one.

@@ -611,3 +611,21 @@ The README's known issues say which are still open.
 - [STOP-92: a first forced change of members never began if the address had the new list](bug-stop-92-forced-first-change.md)
 - [OTHER-60: a store node's programs outlived it](bug-other-60-abandoned-programs.md)
 - [OTHER-62: `FirmSlow` led nowhere for several slow firms, and misses a distant one](bug-other-62-slow-firms.md)
+- [LOSS-64: a missing off-site history let old disks take writes](bug-loss-64-missing-history.md)
+- [WRONG-84: the end of an added sentence confirmed a change](bug-wrong-84-ends-of-additions.md)
+- [WRONG-85: one bit in a row's header switched its checksums off](bug-wrong-85-row-header.md)
+- [WRONG-92: a closing delimiter hid that a row was short](bug-wrong-92-closing-delimiter.md)
+- [LEAK-80: a holder outlived its drafts, and kept their matter's releases](bug-leak-80-holders-outlive-drafts.md)
+- [LEAK-81: a Hide that was spelt with an escape missed the plain words](bug-leak-81-escaped-terms.md)
+- [LEAK-82: a mistyped Hide was dropped if its line also had a proper one](bug-leak-82-second-hide.md)
+- [LEAK-83: statements with a distant verb passed for instructions](bug-leak-83-distant-verbs.md)
+- [LEAK-85: deleting a line's draft took its Hide from the batch's later lines](bug-leak-85-deleted-line.md)
+- [LEAK-86: a prefill that landed during its source's deletion survived](bug-leak-86-late-prefill.md)
+- [LEAK-88: more kinds of escape disguised a hidden term](bug-leak-88-more-escapes.md)
+- [LEAK-89: a first draft's Hide missed another with the same words](bug-leak-89-first-drafts-hide.md)
+- [LEAK-90: undelete overlooked an erased Hide if the draft was a matter's first](bug-leak-90-first-draft-undeleted.md)
+- [WRONG-83: `enbanc batch` took half a row, or a closing line, for a row](bug-wrong-83-short-rows.md)
+- [WRONG-90: an unfinished response was continued as an empty turn](bug-wrong-90-unfinished-turn.md)
+- [LEAK-84: undelete overlooked an erased kin's Hide if the draft had a matter](bug-leak-84-kin-of-a-matter.md)
+- [LEAK-87: stopping a batch left the prefill of its text](bug-leak-87-batchs-prefill.md)
+- [OTHER-61: a restore did not say that it had failed sessions](bug-other-61-unmentioned-failures.md)

@@ -88,6 +88,8 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
         ("a.tsv", "id\tprompt\tclient\nThe Buyer shall\tQuill\n", "line 2: fewer cells"),
         ("a.csv", "matter,prompt,client\nLoft,The Buyer\nshall,Quill\n", "line 2: fewer cells"),
         ("a.txt", "| id | prompt | client |\n1 | The Buyer shall | Quill |\n", "line 2: fewer cells"),
+        ("a.txt", "| id | prompt | client |\n| The Buyer shall | Quill |\n", "line 2: fewer cells"),
+        ("a.csv", "id,prompt,client,\n1,The Buyer\nshall pay,Quill,\n", "line 3: fewer cells"),
         ("a.csv", "prompt,matter\nThe Buyer shall,Reed v\nQuill\n", "lines 2 and 3 may be one row"),
         ("a.csv", "prompt,matter\nThe Buyer\nshall,Loft\n", "lines 2 and 3 may be one row"),
         ("a.txt", "Ada Quill    The Buyer shall\n", "lined up with spaces"),

@@ -141,6 +141,15 @@ async def test_a_draft_stays_deleted_if_its_kin_hid_a_term_later(rig: Rig, matte
     assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
 
 
+async def test_a_matters_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(rig: Rig) -> None:
+    first, _ = [await rig.user.create(f"The heron {x}", mask=True, matter="Nest") for x in ("pays", "goes")]
+    await backups.back_up(OLD, BACKUP)
+    hiding = await rig.user.create("The heron repairs", parent=first, mask={"hide": ["heron"]})
+    for name in hiding, first:
+        await rig.user.call("DELETE", f"/v1/sessions/{name}")
+    assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
+
+
 async def test_a_batch_that_had_completed_finishes_its_started_lines(rig: Rig, tokenizer: Tokenizer) -> None:
     batch = await (desk := Desk(rig)).submit([line("a")])
     [session] = await desk.open_sessions(1)

@@ -56,7 +56,7 @@ class Model:
     places: dict[str, list[str]] = field(default_factory=dict)
     """Each session's matter or family, and those that it descends from."""
     continuations: set[str] = field(default_factory=set)
-    """All first drafts have the same words, so the families of all these are kin."""
+    """With the first drafts that hide. All first drafts have the same words, so their families are kin."""
     unfiled: set[str] = field(default_factory=set)
     """The sessions with no matter."""
     adoptions: int = 0
@@ -99,7 +99,7 @@ class Model:
             self.hides += [Hide(term, own) for term in set(SPELLINGS) - clear - kept]
         is_stored = matter or family or request.hide or request.release
         self.places[session] = line if is_stored else theirs
-        self.continuations.update([session] * bool(parent))
+        self.continuations.update([session] * bool(parent or (request.hide and not matter)))
         self.unfiled.update([session] * (not matter))
 
     def delete(self, session: str) -> None:

@@ -15,7 +15,7 @@ from enbanc.gateway.starting.token_cache import TokenCache
 from enbanc.store import Store, StoreError, Unavailable
 from enbanc.store.backup import backups
 from enbanc.wire.feed import Cancel
-from tests.gateway.batches.desk import line
+from tests.gateway.batches.desk import RESPONSES, line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.rig import Client, until
 from tests.store.test_terms import is_all_erased
@@ -219,6 +219,72 @@ async def test_a_prefills_hide_goes_with_two_sources_that_are_deleted_at_once(
 
     monkeypatch.setattr(type(sessions), "going_with", together)
     await asyncio.gather(office.delete(first), office.delete(second))
+    assert await is_all_erased(office.rig.store)
+
+
+async def test_a_prefill_that_lands_during_its_sources_deletion_goes_too(
+    office: Office, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sessions, draft = office.rig.store.sessions, await office.user.create(FULL, matter="Sale", mask=True)
+    real = type(sessions).going_with
+
+    async def overtaken(*arguments: Any) -> list[str]:
+        found = await real(*arguments)
+        await office.prefill(FULL, matter="Sale", mask_like=draft)
+        return found
+
+    monkeypatch.setattr(type(sessions), "going_with", overtaken)
+    await office.delete(draft)
+    assert await is_all_erased(office.rig.store)
+
+
+async def test_a_holder_that_a_fault_strands_goes_unaided(office: Office) -> None:
+    store = office.rig.store
+    first, second = [await office.user.create(text, mask=True) for text in ("One", "Two")]
+    await store.sessions.cancel(
+        prefill := await office.prefill(ELK, parent=first, mask_like=second, mask={"hide": ["elk"]})
+    )
+    for gone in prefill, first:  # Each deletion's write, and nothing around it
+        await store.sessions.delete(gone)
+    await retention.expire(store)
+    preview = await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": second})
+    assert preview["prompt"] == "The [Name 1] deal"
+    await store.sessions.delete(second)
+    await retention.expire(store)
+    assert await is_all_erased(store)
+
+
+@one_database
+async def test_a_holder_outlasts_an_expired_prefill_but_keeps_no_matter_alive(office: Office) -> None:
+    store, release = office.rig.store, {"release": [NAME]}
+    draft = await office.user.create(ELK)
+    source = await office.prefill(FULL, parent=draft, matter="Lease", mask=release)
+    for prefill in source, await office.prefill(ELK, mask_like=source, mask={"hide": ["elk"]}):
+        await store.sessions.cancel(prefill)
+    await store.uptime.advance(65)
+    await retention.expire(store)
+    assert "elk" not in await office.sent(ELK, parent=draft)
+    assert NAME not in await office.sent(FULL, matter="Lease", mask=True)
+
+
+async def test_a_failed_lines_hide_goes_with_its_source(office: Office) -> None:
+    await office.write([draft := await office.respond("Hi", matter="Lease", max_output_tokens=2)])
+    fields = {"input": ELK, "previous_response_id": draft, "mask": {"hide": ["elk"]}, "temperature": 9}
+    await office.run([line("a", RESPONSES, **fields)], RESPONSES)
+    assert (
+        "elk"
+        not in (await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": draft}))["prompt"]
+    )
+    await office.delete(draft)
+    assert await is_all_erased(office.rig.store)
+
+
+async def test_a_result_file_takes_the_holders_of_its_drafts_along(office: Office) -> None:
+    await office.rig.store.sessions.cancel(await office.prefill(ELK, **HIDING))
+    batch = await office.run([line("a", matter="Sale"), line("b")])
+    one, other = [x["response"]["body"]["id"] for x in await office.records(batch.output_file_id)]
+    await office.prefill(ELK, parent=one, mask_like=other, mask={"hide": ["kite"]})
+    await office.user.call("DELETE", f"/v1/files/{batch.output_file_id}")
     assert await is_all_erased(office.rig.store)
 
 

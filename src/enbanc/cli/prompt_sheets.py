@@ -122,7 +122,8 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
 
 def _may_be_shifted(header: Header, cells: list[str]) -> bool:
     """A short row may lack its first cells, unless those before its prompt are plainly in their places."""
-    lacking = header.titles[len(cells) :]
+    closed = not header.titles[-1] and not cells[-1] and len(cells) < len(header.titles)
+    lacking = header.titles[len(cells) - closed :]  # What follows a closing delimiter is no cell.
     before = zip(header.titles, header.columns[: header.columns.index("prompt")], cells, strict=False)
     return bool(lacking) and any(
         (any(lacking) and not (column == "id" and _ID.fullmatch(cell))) if title else cell

@@ -6,6 +6,8 @@ Nothing here is cached between calls: a quick answer would show what another use
 import bisect
 import functools
 import html
+import json
+import operator
 import re
 import unicodedata
 from collections.abc import Callable
@@ -38,8 +40,16 @@ _OFF_THE_LINE = "<super>", "<sub>"
 _SHORT = 1000
 """Characters, below which arrays cost more than they save."""
 _BETWEEN_DIGITS = re.compile(r"(?<=\d)(\W)(?=\d)")
-_ESCAPE = re.compile(r"(?ai)&#?\w{1,31};|%(?!20)[0-7][\da-f]|%[c-f][\da-f](?:%[89ab][\da-f]){1,3}")
-"""One character, as HTML or a link writes it. `plain` reads %20."""
+_ESCAPE = re.compile(
+    r"""&\#?\w{1,31}; | %(?!20)[0-7][\da-f]
+    | %[cd][\da-f]%[89ab][\da-f] | %e[\da-f](?:%[89ab][\da-f]){2} | %f[0-4](?:%[89ab][\da-f]){3}
+    | (?-i: (?: %(?!20) | \\x ) (?P<byte> [\dA-F]{2} | [\da-f]{2} )
+          | (?P<json> \\u[dD][89abAB][\da-fA-F]{2} \\u[\da-fA-F]{4} | \\u[\da-fA-F]{4} | \\[\\nrt] ) )""",
+    re.ASCII | re.IGNORECASE | re.VERBOSE,
+)
+"""One character, as HTML, a link or JSON writes it. A `byte` is Windows-1252. `plain` reads %20."""
+_LAYERS = 4
+"""A link within a link is escaped twice, as in %2526."""
 
 
 _Codes = NDArray[np.uint32]
@@ -99,9 +109,20 @@ def plain(text: str) -> View:
 
 def unescaped(text: str) -> View | None:
     """With &amp; and %26 as &, and so on. None if it has no such. Its end has a `source` too."""
+    read, layers = text, list[NDArray[np.bool_]]()
+    while len(layers) < _LAYERS and (layer := _unescaped_once(read)):
+        read = layer[0]
+        layers.append(layer[1])
+    if not layers:
+        return None
+    return View(text, read, lambda: functools.reduce(operator.getitem, layers, np.arange(len(text) + 1)))
+
+
+def _unescaped_once(text: str) -> tuple[str, NDArray[np.bool_]] | None:
+    """With the offsets that are kept."""
     pieces, escapes, at = list[str](), list[tuple[int, int]](), 0
     for found in _ESCAPE.finditer(text):
-        if len(meant := html.unescape(unquote(found[0]))) == 1:
+        if len(meant := _meant_by(found)) == 1:
             pieces += text[at : found.start()], meant
             escapes.append(found.span())
             at = found.end()
@@ -110,7 +131,13 @@ def unescaped(text: str) -> View | None:
     is_kept = np.ones(len(text) + 1, bool)
     for start, end in escapes:
         is_kept[start + 1 : end] = False
-    return View(text, "".join(pieces) + text[at:], lambda: np.flatnonzero(is_kept))
+    return "".join(pieces) + text[at:], is_kept
+
+
+def _meant_by(escape: re.Match[str]) -> str:
+    if escape["byte"]:
+        return bytes.fromhex(escape["byte"]).decode("cp1252", "ignore")
+    return str(json.loads(f'"{escape[0]}"')) if escape["json"] else html.unescape(unquote(escape[0]))
 
 
 def letters(plain_text: str) -> View:

@@ -27,14 +27,37 @@ def test_it_is_hidden_though_every_word_is_ordinary(term: str, spelt: str) -> No
         ("Müller", "M%C3%BCller"),
         ("Project Heron", "Project&nbsp;Heron"),
         ("Fish &amp", "Fish &amp;"),
+        ("Müller", "M%FCller"),
+        ("O'Brien", "O%92Brien"),
+        ("Café Noir", "Caf%e9%a0Noir"),
+        ("B&Q", "B%2526Q"),
+        ("Müller", "M%25C3%25BCller"),
+        ("Project Heron", "Project%2520Heron"),
+        ("B&Q", "B&amp;amp;Q"),
+        ("B&Q", r"B\u0026amp;Q"),
+        ("Société", r"Soci\u00e9t\u00E9"),
+        ("Société", r"Soci\\u00e9t\\u00e9"),
+        ("Société", r"Soci\xe9t\xe9"),
+        ("𠮷田屋", r"\ud842\udfb7\u7530\u5c4b"),
+        ("Project Heron", r"Project\r\nHeron"),
     ],
 )
 def test_it_is_hidden_where_html_or_a_link_escapes_it(term: str, spelt: str) -> None:
-    start, searched = "Rent &lt; 5%, &#" + "9" * 5000 + "; &nosuch; %FF%FF" + " and so on" * 900, None
+    start, searched = "Rent &lt; 5%, &#" + "9" * 5000 + "; &nosuch; %FF%81 \\ud800" + " and so on" * 900, None
     for end in "", ". Then pay", f". Then pay {spelt}":
         text = f"{start}. Pay {spelt} now{end}"
         hidden = hide([text], {}, Terms((term,)), Source(), str.islower, [], Effort(), searched)
         assert hidden.texts[0].replace("];", "]") == text.replace(spelt, "[Name 1]")
+        searched = hidden.searched
+
+
+@pytest.mark.parametrize("term", ["elk &amp; owl", "elk%20%26%20owl", r"elk \u0026 owl"])
+def test_a_term_with_escapes_hides_its_plain_words(term: str) -> None:
+    start, searched = "And so on. " * 900, None
+    for end in "", ", or elk & owl":
+        text = f"{start}Pay elk & owl{end}"
+        hidden = hide([text], {}, Terms((term,)), Source(), str.islower, [], Effort(), searched)
+        assert hidden.texts == [text.replace("elk & owl", "[Name 1]")]
         searched = hidden.searched
 
 

@@ -10,6 +10,7 @@ import pytest
 from enbanc.domain.session import NewSession
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
+from enbanc.store.migrations import origins
 from enbanc.store.tables.scopes import NEW, Change, Choice
 from enbanc.store.tables.sessions import Conditions
 from tests.gateway.batches.desk import CHAT, RESPONSES, line
@@ -282,6 +283,15 @@ async def test_alternatives_share_the_hides_of_their_continuations(office: Offic
     assert "elk" not in await office.sent(ELK, parent=second)
 
 
+async def test_a_first_drafts_hide_binds_what_grows_from_the_same_words(office: Office) -> None:
+    first, other = await office.user.create(ELK), await office.user.create("Another deal")
+    waiting = await office.user.create(ELK, parent=first)
+    await office.user.create(ELK, mask=HIDE)
+    assert await office.failed(waiting) == [True]
+    assert "elk" not in await office.sent(ELK, parent=first)
+    assert await office.sent(ELK, parent=other) == ELK
+
+
 async def as_an_older_release(office: Office, parent: str, text: str, change: Change | None = None) -> str:
     """Saves a continuation that has no origins."""
     sessions = office.rig.store.sessions
@@ -291,9 +301,15 @@ async def as_an_older_release(office: Office, parent: str, text: str, change: Ch
     return (await sessions.create(new, conditions=Conditions(change=change)))[0].id
 
 
+async def upgrade(office: Office) -> None:
+    database = office.rig.store.database
+    await database.transact(*await origins.convert(database))
+
+
 async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(office: Office) -> None:
     step = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
     one, other = [await as_an_older_release(office, step, text) for text in ("Third", "Another")]
+    await upgrade(office)
     await office.user.create(ELK, parent=one, mask=HIDE)
     assert "elk" not in await office.sent(ELK, parent=root)
     for gone in root, step:
@@ -308,15 +324,16 @@ async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(offic
 
 async def test_a_hide_binds_an_old_drafts_children_once_it_is_deleted(office: Office) -> None:
     child = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
+    await upgrade(office)
     await office.user.create(ELK, parent=root, mask=HIDE)
     await office.delete(root)
     assert "elk" not in await office.sent(ELK, parent=child)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-72: the upgrade gives it no origin")
 async def test_a_hide_that_an_older_release_saved_binds_its_kin(office: Office) -> None:
     root = await office.user.create(ELK)
     await as_an_older_release(office, root, "Second", Change({"old": 0}, [Choice(("elk",), NEW)]))
+    await upgrade(office)
     assert "elk" not in await office.sent(ELK, parent=root, mask=True)
 
 

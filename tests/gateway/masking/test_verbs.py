@@ -70,8 +70,23 @@ async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) 
 async def test_a_statement_is_no_instruction_whatever_stands_before_its_verb(rig: Rig) -> None:
     rests = " further agrees to pay", " today announced a loss", "'s board met", " and its lenders agree"
     for rest in *rests, " in turn agrees to pay", " as Tenant pays the rent":
-        for word in "Spark", "Drive", "Thrive":
+        for word in "Spark", "Drive", "Thrive", *["Engage"] * (rest in rests):
             assert word not in await sent(rig, f"Quillon Ltd is the parent. {word} Quillon{rest}.")
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        " under clause 4.2 shall pay",
+        " which owns the site shall pay",
+        " after notice may end this lease",
+        " of 12 St. John Street is the Tenant",
+        " agree to pay",
+        "'s directors agree",
+    ],
+)
+async def test_a_statements_verb_may_be_anywhere(rig: Rig, rest: str) -> None:
+    assert "Spark" not in await sent(rig, f"Quillon Ltd is the parent. Spark Quillon{rest}.")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-74: it is still taken for a verb")

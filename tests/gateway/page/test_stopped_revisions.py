@@ -169,6 +169,20 @@ def test_the_words_after_an_abbreviation_confirm_no_change() -> None:
     assert hers in cut_off(f"{hers} {H}", hers.replace("Tenant", "Landlord") + " The Tenant").accepted()
 
 
+@pytest.mark.parametrize(
+    "tail",
+    [
+        "; it accrues daily.",
+        ": Five percent a year.",
+        " p.a. (compounded each quarter).",
+        " to\nAcme Ltd in Leeds.",
+    ],
+)
+def test_the_end_of_an_added_sentence_confirms_no_change(tail: str) -> None:
+    hers = f"The Tenant shall pay interest at 5%{tail}"
+    assert hers in cut_off(f"{hers} {H}", hers.replace("Tenant", "Landlord") + " The Tenant").accepted()
+
+
 async def stopped(rig: Rig, old: str, new: str, **more: object) -> str:
     body = {"messages": msgspec.to_builtins(lay_out("revise", old, "Shorten it")), **more}
     session = (await rig.user.call("POST", "/v1/sessions", 201, json=body))["id"]

@@ -57,6 +57,12 @@ class Context:
     progress: Progress = field(default_factory=Progress)
     detected: dict[str, str] = field(default_factory=dict)
     """The kind of each term in any of its prompts."""
+    own_origins: set[str] = field(default_factory=set)
+    """Of its prompts, if they are first drafts with Hides and no matter."""
+
+    @property
+    def origins(self) -> set[str]:
+        return self.sources.origins | self.own_origins
 
     @property
     def asked(self) -> AskedTerms:
@@ -91,7 +97,7 @@ class Context:
         continues = self.sources.families and self.masked
         names = [self.own] * bool(is_stored or choices or continues) + self.further
         revisions = {name: None if self.mask is False else self.scope(name).revision for name in names}
-        revisions |= dict.fromkeys(sorted(self.sources.origins))
+        revisions |= dict.fromkeys(sorted(self.origins))
         return Change(revisions, choices, detected, self.kin_guard, self.sources.sessions)
 
     def chosen(self, forms: ShortForms) -> Choices:

@@ -51,7 +51,7 @@ class Withdrawals:
         """
         if not context or not (terms := context.asked.hide):
             return []
-        origins = () if is_matter(context.own) else context.sources.origins
+        origins = () if is_matter(context.own) else context.origins
         reach = Reach(context.user, context.own, origins, context.sources.sessions)
         await self._look(context.user, await self._store.unstarted.within(reach, looks.seen), terms, looks)
         return [reach.only([*looks.own, *looks.seen]), *[failing(looks.due, _HIDDEN)] * bool(looks.due)]

@@ -9,7 +9,8 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 
-_ENDS = frozenset(".;:?!\u3002\uff1b")
+_FULL_STOPS = frozenset(".?!\u3002")
+_ENDS = _FULL_STOPS | frozenset(";:\uff1b")
 _SHORTEST = 4
 """Words and marks in a sentence. Fewer confirm no change, and a mere number counts with what follows."""
 _WORD = re.compile(r"[^\W\d]{2}")
@@ -54,10 +55,18 @@ def settled(old: Sequence[str], new: Sequence[str]) -> tuple[int, int]:
         written.add(best)
         is_same = _plain(new[start:end]) == _plain(old[earlier[best].start : earlier[best].stop])
         confirms = is_same and end - start >= _SHORTEST and best >= joined
+        # An addition may end as hers does.
+        confirms &= len(written) == 1 or _opens_a_sentence(new, start, end)
         if confirms and written == set(range(done, best + 1)):
             before |= dict.fromkeys(written, places)
             places, done, written = (earlier[best].stop, end), best + 1, set()
     return places
+
+
+def _opens_a_sentence(words: Sequence[str], start: int, end: int) -> bool:
+    """Rather than go on with one, after a semicolon, a wrapped line or an abbreviation."""
+    first = next(filter(_WORD.search, words[start:end]), "")
+    return bool(start) and words[start - 1].strip() in _FULL_STOPS and not first.islower()
 
 
 def _sentences(words: Sequence[str]) -> list[range]:

@@ -53,6 +53,8 @@ async def expire(store: Store) -> int:
         if not await store.erasures.erase_older(now - days * _DAY_MINUTES):
             break
         await asyncio.sleep(_BETWEEN_BATCHES_S)
+    while await store.sessions.delete_stranded():  # noqa: ASYNC110
+        await asyncio.sleep(_BETWEEN_BATCHES_S)
     return total
 
 

@@ -117,7 +117,10 @@ class SessionService:
             raise no_such_session()
         self.closed(session_id, deleted=True)
         if owner:
-            await self._erase(await self._store.sessions.left_by(owner, session_id))
+            user, matter = owner
+            if not session_id.startswith(PREFILL):
+                await self._erase(await self._store.sessions.late_prefills(user, matter))
+            await self._erase(await self._store.sessions.left_by(user, session_id))
 
     async def _erase(self, unlisted: list[str]) -> None:
         for name in unlisted:

@@ -18,10 +18,11 @@ _AUXILIARIES = listed(
 )
 _FINITE = _AUXILIARIES - {"do", "have"}
 _NAMED = 0.6
-_MAIN_CLAUSE = re.compile(
-    r"(?:'s?)? (?=[^(])((?:(?!\b(?:after|because|before|if|once|that|unless|until|wh\w+)\b)[^.;:\n]){0,200})"
-)
-"""What follows an instruction's object. A name that stands alone, or before a comma or bracket, has none."""
+_AFTER_A_NAME = re.compile(r"(?:'s?)? (?=[^(])(?:[^.\n]|\.(?! [A-Z])|(?<!\w{4})\.){0,300}")
+"""The rest of its sentence, which a stop after a short word, as in St., does not end.
+
+A name that stands alone, or before a comma or bracket, has none.
+"""
 _SURELY_A_NOUN = re.compile(r"(?:\b(?:an?|its|the|their)|'s?) [a-z]+")
 _AFTER_AN_OBJECT = re.compile(r" (?:against|for|from|into|until|within) ")
 _UNBOUND = listed("allow assume clarify confirm deny ensure give let say specify stipulate suppose")
@@ -108,11 +109,13 @@ def may_be_command(reading: Reading, first: Word, end: int) -> bool:
 
 def _reads_as_a_command(reading: Reading, first: Word, end: int) -> bool:
     """Beside a name the model takes any word for part of it. Apart from that, it tells Shell from Ban."""
-    rest = _MAIN_CLAUSE.match(reading.text, end)
-    if not rest or not _FINITE.isdisjoint(rest[1].split()):
+    rest = _AFTER_A_NAME.match(reading.text, end)
+    if not rest or not _FINITE.isdisjoint(rest[0].split()):
         return False
     words = re.findall("[a-z]+", _SURELY_A_NOUN.sub("", rest[0].lower()))
     if {"and", "or"}.intersection(words) or any(map(_is_finite, words)):
+        return False
+    if any(is_base_verb(word) for word in words[:1] if word not in GRAMMAR):  # as after a plural
         return False
     return reading.apart(first.text, after=("the", "supplier", ".")).chance < _NAMED
 

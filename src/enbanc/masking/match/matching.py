@@ -110,8 +110,7 @@ class Haystack:
     def find(self, term: Term, whole: bool, only_new: bool) -> Iterator[Place]:
         yield from self._as_written(term, whole, only_new)
         if view := self._unescaped:
-            meant = term._replace(text=each.text) if (each := unescaped(term.text)) else term
-            for last, start, end in self._as_read._as_written(meant, whole, only_new=False):
+            for last, start, end in self._as_read._as_written(term, whole, only_new=False):
                 yield (
                     self.start + view.source(last),
                     self.start + view.source(start),

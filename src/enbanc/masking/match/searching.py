@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from enbanc.domain.masks import KINDS
+from enbanc.domain.spelling import unescaped
 from enbanc.masking.match.matching import Effort, Haystack, Place, Term
 from enbanc.masking.match.parties import Traits
 from enbanc.masking.match.words import Ordinary
@@ -50,7 +51,13 @@ class Search:
         self._rest = Haystack(joined, ordinary, effort, max(same - _LEAD, 0), same)
 
     def find(self, term: Term, *, whole: bool = False) -> list[Match]:
-        """With `whole`, none that is inside a word."""
+        """With `whole`, none that is inside a word. A term with escapes also stands for what it reads as."""
+        found = self._as_spelt(term, whole)
+        if meant := unescaped(term.text):
+            return sorted({*found, *self._as_spelt(term._replace(text=meant.text), whole)})
+        return found
+
+    def _as_spelt(self, term: Term, whole: bool) -> list[Match]:
         key, rest = hash((*term, whole)), self._rest
         endings = self.searched.endings[key] = self.earlier.endings.get(key) or rest.endings(term)
         known = key in self.earlier.matches and rest.settled > 0

@@ -22,9 +22,8 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import existing_store
 from enbanc.store.tables import chunks
 from enbanc.store.tables.batch_ids import IS_SESSION
-from enbanc.store.tables.families import is_origin
 from enbanc.store.tables.recipes import Recipe
-from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, is_matter, referring
+from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, Scopes, referring
 from enbanc.store.tables.sessions import Sessions, lock_for
 from enbanc.store.tables.uptime import Uptime
 
@@ -118,7 +117,7 @@ class Undeleter:
                     obstacle = Obstacle.ABSENT
                 elif minute < due_before:
                     obstacle = Obstacle.OVERDUE
-                elif not accounted[user] and await self._may_have_ended(user, _split(scopes)):
+                elif not accounted[user]:
                     obstacle = Obstacle.LATER_HIDES
                 found.append(Deleted(*each[:3], user, finish_reason is None, obstacle, forget_later_hides))
         return sorted(found, key=lambda each: each.deleted_at)
@@ -134,7 +133,7 @@ class Undeleter:
             counted = (await Scopes(self._store).read(session.user, [])).counted
             lock, statements = await self._writes(session)
             if not session.may_forget:
-                if await self._would_forget(session):
+                if not await self._knows_later_choices(session.user):
                     return False
                 statements.insert(0, Statement(_NO_LATER_CHOICE, (session.user, counted), guard=True))
             if await self._store.transact(guard, *statements, lock=lock):
@@ -162,11 +161,6 @@ class Undeleter:
             return bool(await Sessions(self._copy).read_many([session]))
         return False
 
-    async def _would_forget(self, session: Deleted) -> bool:
-        [scopes] = (await Scopes(self._copy).of([session.id])).values()
-        ended = await self._may_have_ended(session.user, scopes)
-        return ended and not await self._knows_later_choices(session.user)
-
     async def _knows_later_choices(self, user: str) -> bool:
         """Whether each change of hers since the copy was to a scope that the store still has."""
         then, now = [(await Scopes(each).read(user, [])).counted for each in (self._copy, self._store)]
@@ -175,11 +169,6 @@ class Undeleter:
         since = f"WHERE {same('user_id', '$1')} AND revision > $2 AND revision <= $3"
         sql = f"SELECT revision FROM session_scopes {since} UNION SELECT revision FROM scopes {since}"
         return len(await self._store.read(sql, user, then, now)) >= now - then
-
-    async def _may_have_ended(self, user: str, scopes: list[str]) -> bool:
-        """Whether choices that bound it may be erased. Outside a matter, any family may be its kin."""
-        has_kin = not (scopes and is_matter(scopes[0])) or any(map(is_origin, scopes))
-        return has_kin or bool(await self._broken_off(user, scopes))
 
     async def _broken_off(self, user: str, scopes: list[str]) -> list[str]:
         """Those that may have been erased since the copy. The others have gone on from all that it has."""

@@ -17,6 +17,7 @@ from enbanc.store.migrations import (
     installation,
     inventory,
     live_firm,
+    origins,
     prefix_cache,
     queue,
     restoring,
@@ -54,6 +55,7 @@ MIGRATIONS: Sequence[Migration] = (
         *waiting_requests.STEPS,
     ),
     (
+        *origins.STEPS,
         # A part that adds a table or changes a trigger goes after this one.
         *stored_checksums.STEPS,
         *restoring.STEPS,

@@ -29,10 +29,12 @@ async def note(database: Database, user: str) -> None:
     )
 
 
-async def note_owner(database: Database, session: str) -> str | None:
-    for (user,) in await database.read(f"SELECT user_id FROM sessions WHERE {same('id', '$1')}", session):
+async def note_owner(database: Database, session: str) -> tuple[str, str | None] | None:
+    """Returns her, and the key of its matter."""
+    sql = f"SELECT user_id, matter_key FROM sessions WHERE {same('id', '$1')}"
+    for user, matter in await database.read(sql, session):
         await note(database, user)
-        return str(user)
+        return user, matter
     return None
 
 

@@ -105,9 +105,17 @@ class Erasures:
                     if own := await self._still_held(
                         file, [x for x in ids if batch_ids.place_of(x) in places]
                     ):
-                        await Sessions(self._database).delete_together(record.user, own)
+                        await self._erase_sessions(record.user, own)
                     after = ids[-1]
             await self._remove("batch_results", [batch_ids.result(batch, place) for place in places])
+
+    async def _erase_sessions(self, user: str, own: list[str]) -> None:
+        """Drafts take the same holders along as if she deleted each."""
+        sessions = Sessions(self._database)
+        going = [] if own[0].startswith(HOLDER) else await sessions.going_with(*own)
+        await sessions.delete_together(user, [*own, *going])
+        if left := await sessions.left_by(user, *own):
+            await sessions.delete_together(user, left)
 
     async def _still_held(self, file: str, sessions: list[str]) -> list[str]:
         """All but those that were undeleted since the file's deletion, which a restore repeats."""

@@ -1,12 +1,13 @@
 """The scopes of drafts with no matter, and which of them are kin.
 
 Every continuation refers to the *origins* of its sources: an empty scope for each first draft that it grew
-from, by whatever steps. Families are kin if their sessions refer to the same origin.
+from, by whatever steps. A first draft with a Hide refers to its own.
+Families are kin if their sessions refer to the same origin.
 """
 
 from collections.abc import Iterable
 
-from enbanc.domain.session import Session
+from enbanc.domain.session import NewSession
 from enbanc.store.database import Batch, Database, Statement, same
 from enbanc.store.migrations.inventory import REFERENCE
 from enbanc.store.tables.scopes import digest
@@ -34,13 +35,13 @@ def family_of(session: str) -> str:
     return digest(session)[:24]
 
 
-def origin_of(first: Session) -> str:
+def origin_of(first: NewSession) -> str:
     """It goes by the words, so other seeds and alternatives of a first draft have the same one."""
     return _ORIGIN + digest([turn.content for turn in first.messages] or [first.prompt_text])
 
 
 def origin_at(session: str) -> str:
-    """Links the drafts that an older release saved below this one, even once it is deleted."""
+    """Links the lines that grew from this draft, even if it was deleted before they got their origins."""
     return _ORIGIN + digest(session)
 
 

@@ -84,7 +84,7 @@ class Progress(NamedTuple):
 _NAMES_ONLY = "_names"
 """Ends the id of a holder that has no Hide. It keeps a prefill's detected names for the prefill's hour."""
 _HELD_FOR = "held-for-"
-"""With a session's id, an empty scope. A holder with no matter has one for each source of its prefill."""
+"""With a session's id, an empty scope. A holder with no matter has one for each source of its request."""
 _ALWAYS, _PLAIN = Conditions(), Ticket()
 
 
@@ -122,7 +122,7 @@ class Sessions:
         session_id, now = session_id or new_id(), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
         key = terms.matter_key(new.matter) if new.matter else None
-        scopes = scopes_of(new, conditions.change)
+        scopes = (_held_scopes if session_id.startswith(HOLDER) else scopes_of)(new, conditions.change)
         checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
         roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
         everyone = {session_id: new} | {each.id: each.new for each in siblings}
@@ -337,35 +337,61 @@ class Sessions:
     async def delete_prefills(self, user: str) -> None:
         await self._erase(f"{_has_text('id')} AND user_id || '' = $1", user)
 
-    async def going_with(self, session: str) -> list[str]:
-        """The unlisted sessions that its user deletes with it.
+    async def going_with(self, *sessions: str) -> list[str]:
+        """The unlisted sessions that their user deletes with a prefill, or with some drafts.
 
         A prefill takes its own holder. A draft takes all her prefills, which may have its prompt, and its
         matter's earlier holders. Their Hides then last as long as any other draft of that matter.
         A holder with no matter goes with the last of its prefill's sources.
         """
-        if session.startswith(PREFILL):
+        if sessions[0].startswith(PREFILL):
             goes = f"replace(p.id, '{_NAMES_ONLY}', '') = '{HOLDER}' || substr(s.id, {len(PREFILL) + 1})"
         else:
             due = f"p.number + 0 < s.number OR p.id LIKE '%{_NAMES_ONLY}'"
             goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND ({due})"
             goes += f" OR (SELECT min(o.id) = s.id AND max(o.id) = s.id FROM {_sources('p.id')})"
         rows = await self._database.read(
-            f"""SELECT p.id FROM sessions AS s CROSS JOIN sessions AS p WHERE {same("s.id", "$1")}
-                AND {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
-            session,
+            f"""SELECT DISTINCT p.id
+                FROM (SELECT s.user_id, s.matter_key, max(s.number) AS number, max(s.id) AS id
+                      FROM {{batch}} CROSS JOIN sessions AS s WHERE {same("s.id", "batch.id")}
+                      GROUP BY s.user_id, s.matter_key) AS s CROSS JOIN sessions AS p
+                WHERE {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
+            batch=_ids(sessions),
         )
         return [unlisted for (unlisted,) in rows]
 
-    async def left_by(self, user: str, session: str) -> list[str]:
-        """The holders that were kept for a deleted session, and whose other sources have gone meanwhile."""
+    async def late_prefills(self, user: str, matter_key: str | None) -> list[str]:
+        """Those that landed while a draft was being deleted, and the holders of only their names."""
+        sql = f"""SELECT id FROM sessions WHERE {is_prefill("id")} AND user_id || '' = $1
+                  AND ({_has_text("id")} OR matter_key || '' = $2 AND id LIKE '%{_NAMES_ONLY}')"""
+        return [name for (name,) in await self._database.read(sql, user, matter_key)]
+
+    async def left_by(self, user: str, *sessions: str) -> list[str]:
+        """The holders that were kept for deleted sessions, and whose other sources have gone meanwhile."""
         rows = await self._database.read(
-            f"""SELECT p.session_id FROM session_scopes AS p
-                WHERE {same("p.user_id", "$1")} AND {same("p.scope", "$2")}
+            f"""SELECT DISTINCT p.session_id FROM {{batch}} CROSS JOIN session_scopes AS p
+                WHERE {same("p.user_id", "$1")} AND {same("p.scope", "batch.id")}
                 AND NOT EXISTS (SELECT 1 FROM {_sources("p.session_id")})""",
-            *(user, _HELD_FOR + session),
+            user,
+            batch=_ids([_HELD_FOR + each for each in sessions]),
         )
         return [name for (name,) in rows]
+
+    async def delete_stranded(self, *, limit: int = 200) -> int:
+        """Erases holders that a fault kept from going with their last source, and says how many.
+
+        All the sources have tombstones, and one is a draft that somebody chose to delete.
+        """
+        source = f"substr(w.scope, {len(_HELD_FOR) + 1})"
+        held_for = f"""SELECT 1 FROM session_scopes AS w WHERE {same("w.session_id", "sessions.id")}
+                       AND substr(w.scope, 1, {len(_HELD_FOR)}) = '{_HELD_FOR}'"""
+        return await self._erase(
+            f"""{is_prefill("id")} AND EXISTS ({held_for} AND NOT {is_prefill(source)}
+                    AND NOT EXISTS (SELECT 1 FROM expiries AS e WHERE {same("e.id", source)}))
+                AND NOT EXISTS ({held_for}
+                    AND NOT EXISTS (SELECT 1 FROM tombstones AS t WHERE {same("t.id", source)})) LIMIT $1""",
+            limit,
+        )
 
     async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
@@ -520,14 +546,20 @@ def _sources(name: str) -> str:
                AND {same("o.id", f"substr(w.scope, {len(_HELD_FOR) + 1})")}"""
 
 
+def _held_scopes(new: NewSession, change: terms.Change | None) -> list[str]:
+    """Of a holder. With no matter it keeps no matter alive, and notes the sources that it is kept for."""
+    if new.matter or not change:
+        return scopes_of(new, None)
+    families = [each for each in change.revisions if not terms.is_matter(each)]
+    return [*families, *(_HELD_FOR + each for each in change.sources)]
+
+
 def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:
     """A prefill is erased unasked, so a holder keeps the Hides that it makes for a matter or its sources."""
     hides = change and any(each.hidden_at == terms.NEW for each in change.choices or ())
     if not (change and (new.matter or change.sources) and (hides or change.detected)):
         return []
-    scopes = [terms.matter_key(new.matter)]
-    if not new.matter:
-        scopes = [*change.revisions, *(_HELD_FOR + each for each in change.sources)]
+    scopes = _held_scopes(new, change)
     name = HOLDER + prefill.removeprefix(PREFILL) + _NAMES_ONLY * (not hides)
     same_in_both = "created_at, minute, roster, user_id, matter"
     sql = f"""INSERT INTO sessions (id, request, scopes, finish_reason, matter_key, {same_in_both})
