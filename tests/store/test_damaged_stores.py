@@ -342,6 +342,24 @@ async def test_a_bit_that_flips_in_a_label_is_seen_on_any_postgres(tmp_path: Pat
             assert (ann.name, ann.firm) == ("Anne", "firm-00")
 
 
+@pytest.mark.heavy
+async def test_a_bit_that_flips_in_a_rows_header_is_seen_on_any_postgres(tmp_path: Path) -> None:
+    """It lowers the count of columns, so that the last ones, with the checksums, are not read."""
+    with Server() as server:
+        async with await open_store(server.address()) as store:
+            name = (await store.precedents.publish("Lease", "The Rent is 100")).id
+        await backups.back_up(server.address(), tmp_path / "backup")
+        place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.precedents')")
+        server.crash()
+        page = bytearray((file := server.root / "data" / place.split()[-1]).read_bytes())
+        count = (int.from_bytes(page[24:26], "little") & 0x7FFF) + 18  # by the first row's pointer
+        page[count] &= page[count] - 1
+        file.write_bytes(page)
+        server.start()
+        assert await repair.check(server.address()) == [("precedents", name)]
+        assert await repair.merge(server.address(), tmp_path / "backup") == (1, [])
+
+
 @pytest.mark.parametrize("address", ["sqlite"], indirect=True)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-38: only its entry is a witness to it")
 async def test_a_precedent_that_is_lost_with_its_entry_is_missed(store: Store, address: str) -> None:

@@ -8,6 +8,8 @@ from typing import Any
 import pytest
 
 from enbanc.domain.session import NewSession
+from enbanc.gateway.batches.lines import Line
+from enbanc.gateway.batches.run import Run
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
 from enbanc.store.migrations import origins
@@ -115,8 +117,12 @@ async def test_a_hide_in_other_quotes_bars_its_matters_lines(office: Office, quo
         (line("a", Matter="Sale", mask=HIDE), True),
         (line("a", matter="Sale", mask=HIDE).replace(b'"hide":', b'"hide"'), True),
         (line("a", matter="Sale", prompt="Not hide: cowhide:", temperature=9), False),
+        (line("a", matter="Sale", mask=HIDE | {"also": ["kite"]}), True),
+        (line("a", matter="Sale", mask=HIDE, alsoHide=["kite"]), True),
+        (line("a", matter="Sale", mask={"hidden": ["elk"]}), True),
+        (line("a", matter="Sale", mask="elk"), True),
     ],
-    ids=["Matter", "no colon", "prose"],
+    ids=["Matter", "no colon", "prose", "in a mask", "beside a mask", "hidden", "a word"],
 )
 async def test_a_mistyped_hide_bars_later_lines_and_prose_does_not(
     office: Office, first: bytes, barred: bool
@@ -130,6 +136,32 @@ async def test_an_erased_line_bars_the_lines_that_may_need_its_hides(office: Off
     await office.delete((await office.records(first.output_file_id))[0]["response"]["body"]["id"])
     again = await office.ended(await office.create(first.input_file_id))
     assert await office.failures(again) == [(None, "session_deleted"), ("b", "earlier_hide_failed")]
+
+
+@pytest.mark.parametrize("case", ["its matter ends", "as it starts", "its matter lasts", "no matter"])
+async def test_a_line_does_not_outlast_the_hides_of_an_earlier_one(
+    office: Office, monkeypatch: pytest.MonkeyPatch, case: str
+) -> None:
+    url, body = RESPONSES, {"input": ELK, "matter": "Sale"}
+    if case == "no matter":
+        url, body = await _conversation(office, "previous_response_id")
+    elif case == "its matter lasts":
+        await office.write([await office.user.create(matter="Sale", max_tokens=2)])
+    owner, name = (Line, "start") if case == "as it starts" else (Run, "_gather")
+    real, deleted = getattr(owner, name), []
+
+    async def after_a_deletion(*given: Any, **named: Any) -> None:
+        if not deleted:
+            deleted.extend(await office.open_sessions())
+            for session in deleted:
+                await office.delete(session)
+        await real(*given, **named)
+
+    monkeypatch.setattr(owner, name, after_a_deletion)
+    others = [line("b", url, **body, mask={"hide": ["kite"]}), line("c", url, **body)]
+    batch = await office.run([line("a", url, **body, mask=HIDE), *others], url)
+    barred = [(each, "earlier_hide_failed") for each in "bc" if case != "its matter lasts"]
+    assert await office.failures(batch) == [("a", "session_deleted"), *barred]
 
 
 async def _conversation(office: Office, way: str, **fields: Any) -> tuple[str, dict[str, Any]]:

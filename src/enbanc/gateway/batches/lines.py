@@ -14,6 +14,7 @@ import structlog
 from enbanc.chores import describe
 from enbanc.domain.request import (
     MAX_SEED,
+    AskedTerms,
     ConversationRequest,
     RequestError,
     SessionRequest,
@@ -43,8 +44,9 @@ _HIDE = re.compile(
 """That word as the end of a field's name, however it was mistyped by hand, or a list in place of a mask."""
 _MATTER = re.compile(rb'"mat+er', re.IGNORECASE)
 _SOURCE = re.compile(rb'"(?:id|previous_response_id)"\s*:\s*"(\w{24,70})"')
-_NO_MATTER = "none"
+NO_MATTER = "none"
 """As `LineResult.unsaved_hides`. Only lines that have sources can rely on such Hides."""
+_BARRED = "earlier_hide_failed"
 _SEAM = 40
 """The bytes of one piece in which `_HIDE` may begin, and end in the next."""
 _NAMES = {
@@ -62,7 +64,7 @@ class Line:
     body: requests.Fields = field(default_factory=dict)
     delivery: Delivery | None = None
     may_hide: bool = False
-    """Whether it has a field called `hide` anywhere. That is known even if it cannot be parsed."""
+    """Whether it has a field called `hide` anywhere, even if it cannot be parsed, or an unknown `mask`."""
     _completions: list[SessionRequest] = field(default_factory=list)
 
     @property
@@ -70,6 +72,12 @@ class Line:
         """The sessions that it names anywhere. They are known even if it cannot be parsed."""
         found = (Message("assistant", "", id=name.decode()) for name in _SOURCE.findall(self.content))
         return list(dict.fromkeys(filter(None, map(session_of, found))))
+
+    @property
+    def matter(self) -> str:
+        """The key of the one that it states, if any."""
+        label = self.delivery.matter if self.delivery else ""
+        return matter_key(label) if label.strip() else ""
 
     def check(self, endpoint: str) -> None:
         """All that needs no roster and no store."""
@@ -79,6 +87,7 @@ class Line:
             if len(self.content) > MAX_BODY:
                 raise ApiError(413, "body_too_large", f"it is over {MAX_BODY:,} bytes; shorten the prompt")
             self._unwrap(_parsed(bytes(self.content).rstrip(BLANK)), endpoint)
+            self.may_hide |= not _is_understood(self.body.get("mask"))
             with requests.explained(self.body, *_NAMES[endpoint]):
                 if endpoint == "/v1/responses":
                     self.delivery, choices, n = requests.response(self.body), 1, 1
@@ -91,6 +100,8 @@ class Line:
             if self.delivery.stream:
                 raise RequestError("a batch cannot stream; leave stream out", "stream")
             self.result = msgspec.structs.replace(self.result, choices=choices, n=n)
+            if isinstance(mask := self.delivery.mask, AskedTerms) and mask.hide:
+                self.result = msgspec.structs.replace(self.result, hides=self.matter or NO_MATTER)
 
     async def start(self, gateway: Gateway, asker: Asker, batch: BatchRecord) -> None:
         """Saves its sessions, or else its Hides. It raises only what is no fault of the line's."""
@@ -104,7 +115,7 @@ class Line:
     def heed(self, unsaved_hides: Mapping[str, LineResult]) -> None:
         """Refuses it if it may rely on an earlier line's Hides that could not be kept."""
         if unsaved_hides and self.delivery and not self.result.failure:
-            stated = ["", matter_key(label)] if (label := self.delivery.matter).strip() else []
+            stated = ["", self.matter] if self.matter else []
             for key in unsaved_hides if self.sources else stated:  # A source may be of any matter or family.
                 if (earlier := unsaved_hides.get(key)) and earlier.place < self.result.place:
                     message = (
@@ -112,7 +123,15 @@ class Line:
                         if earlier.line
                         else f"request {earlier.place} was erased with any Hides in it; upload the file anew"
                     )
-                    self.refuse(ApiError(400, "earlier_hide_failed", message, "mask"))
+                    if earlier.failure and earlier.failure[1] == _BARRED:
+                        message = earlier.failure[2]
+                    self.refuse(ApiError(400, _BARRED, message, "mask"))
+
+    def refuse_for_erased_hides(self, key: str, hiding: LineResult) -> None:
+        """The later lines go by its result, since a line's own Hides may begin its matter anew."""
+        message = f"the Hides of line {hiding.line} were erased with its session; send them again"
+        self.refuse(ApiError(400, _BARRED, message, "mask"))
+        self.result = msgspec.structs.replace(self.result, unsaved_hides=key)
 
     def refuse(self, error: ApiError) -> None:
         self.result = failed(self.result, error)
@@ -131,15 +150,17 @@ class Line:
             if label := convert({"matter": fields.get("matter") or ""}, SessionRequest).matter.strip():
                 key = matter_key(label)
             elif "matter" in fields or not _MATTER.search(self.content):
-                key = _NO_MATTER
+                key = NO_MATTER
             mask = fields.get("mask")
-            if key != "" and isinstance(mask, dict) and "hide" in mask and self.content.count(b'"hide":') < 2:
+            if key != "" and isinstance(mask, dict) and "hide" in mask and _is_understood(mask):
                 hides: requests.Fields = {"matter": label, "mask": {"hide": mask["hide"]}}
                 if not label:
                     hides |= {"parent": fields.get("previous_response_id") or None, "referred": self.sources}
                 if mask["hide"] and (label or hides["parent"] or hides["referred"]):
                     await gateway.intake.keep_hides(asker, convert(hides, ConversationRequest))
-                return
+                    self.result = msgspec.structs.replace(self.result, hides=key)
+                if len(_HIDE.findall(self.content)) < 2:
+                    return
         except ApiError as error:
             if error.status != 404:  # A source is gone.
                 raise
@@ -191,6 +212,12 @@ class Line:
         except Exception as error:  # or one line would hold up its batch until it expires
             structlog.get_logger().error("a line of a batch failed", error=describe(error))
             self.refuse(ApiError(500, "internal_error", "the gateway failed; its log says why"))
+
+
+def _is_understood(mask: object) -> bool:
+    """Any other field or value may be meant as a Hide."""
+    known = isinstance(mask, dict) and mask.keys() <= set(AskedTerms.__struct_fields__)
+    return known or not mask or mask is True
 
 
 def _repeatable(asked: list[SessionRequest], asker: Asker, batch: BatchRecord) -> list[SessionRequest]:

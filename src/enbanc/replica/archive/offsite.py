@@ -19,6 +19,8 @@ _UNREADABLE = 99
 """The status that `info` gives in place of an error."""
 _GARBLED = 95
 """That of a file which cannot be deciphered."""
+_OF_A_TIMELINE = r"^[0-9A-F]{8}(\.history|[0-9A-F]{8})$"
+"""Its history, or a folder of its log."""
 
 
 class Holdings(NamedTuple):
@@ -28,6 +30,8 @@ class Holdings(NamedTuple):
     """The newest. A primary ships only what is confirmed, so this includes all the log that is there."""
     last: str | None
     """The name of the newest whole file of log."""
+    latest: int = 1
+    """The highest timeline that it has any file of. That one's history may be missing."""
 
     def leads_to(self, history: History) -> bool:
         return not self.history or self.history.leads_to(history)
@@ -76,10 +80,12 @@ class Offsite(BackRest):
             return Holdings([], None, None)
         self._log = f"archive/{STANZA}/{stanza['archive'][-1]['id']}"
         history = History(1, {})
-        for name in (await self._run("repo-ls", r"--filter=\.history$", self._log)).split()[-1:]:
+        names = (await self._run("repo-ls", f"--filter={_OF_A_TIMELINE}", self._log)).split()
+        for name in [each for each in names if each.endswith(".history")][-1:]:
             history = History.parse(int(name[:8], 16), await self._read_history(name))
         starts = [parse_lsn(each["lsn"]["start"]) for each in stanza["backup"]]
-        return Holdings(starts, history, stanza["archive"][-1]["max"])
+        latest = max((int(name[:8], 16) for name in names), default=1)
+        return Holdings(starts, history, stanza["archive"][-1]["max"], latest)
 
     async def _read_history(self, name: str) -> str:
         """Nothing, if it is damaged. A primary that descends from it then ships its own."""

@@ -133,7 +133,10 @@ class Shipper:
             self._handed_over = True
             await asyncio.to_thread(self._disk.programs.hand_over_empty, offsite.location.folder)
         offsite.attach(self._config.node, self._disk, offsite.options(key))
-        return await offsite.holdings()
+        held = await offsite.holdings()
+        if held.history and held.latest > held.history.timeline:  # A missing history counts as a damaged one.
+            return held._replace(history=History(held.latest, {}))
+        return held
 
     async def _ship(self) -> NoReturn:
         while True:

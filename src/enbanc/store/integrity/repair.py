@@ -13,7 +13,7 @@ from enbanc.store.address import sqlite_path
 from enbanc.store.backup import backups
 from enbanc.store.backup.copying import batch_of
 from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, why_closed
-from enbanc.store.checksums import unsound
+from enbanc.store.checksums import flawed, unsound
 from enbanc.store.database import Batch, Database, Reader, Statement
 from enbanc.store.errors import Damaged, StoreError
 from enbanc.store.integrity import (
@@ -251,8 +251,8 @@ async def _list_again(database: Database, table: str, name: str) -> None:
     key, kept, _ = LISTED[table]
     values = f"'{table}', {_TABLES[table].select([key, *kept], 'NEW')}"
     sql = f"""INSERT INTO inventory ({", ".join(("kind", "id", *kept))})
-              SELECT {values} FROM {checking.unlisted(table)} AND {same(key, "$1")} {{for_share}}
-              ON CONFLICT DO NOTHING"""
+              SELECT {values} FROM {checking.unlisted(table)} AND {same(key, "$1")}
+              AND NOT {flawed(table, "NEW")} {{for_share}} ON CONFLICT DO NOTHING"""
     await database.transact(Statement(sql, (name,)), lock=table)
 
 

@@ -48,18 +48,21 @@ def _adding(table: str, columns: list[str]) -> Iterator[str | Trigger]:
 def _adding_on_postgres(table: str, columns: list[str]) -> str:
     """Beside a BEFORE trigger, any update makes every generated column anew, which would bless damage.
 
-    So triggers make the values' checksums too.
+    So triggers make the values' checksums too. A row whose header has lost count of its last columns reads
+    the default that the column was added with, and so fails its checksum.
     """
     earlier = f"CASE TG_OP WHEN 'INSERT' THEN 0 ELSE NEW.row_checksum - {row_sum(table, 'OLD')} END"
+    adding = f"ALTER TABLE {table} ADD COLUMN row_checksum BIGINT"
     steps = [
+        f"{adding} DEFAULT 0;",
         f"UPDATE {table} SET row_checksum = {row_sum(table, table)};",
         _setting(table, "row_checksum", f"{row_sum(table, 'NEW')} + {earlier}", columns),
     ]
     for column in CHECKED.get(table, ()):
         steps.append(f"ALTER TABLE {table} ALTER {(name := checksum_column(table, column))} DROP EXPRESSION;")
         steps.append(_setting(table, name, f"{{checksum}}(NEW.{column})", [column]))
-    return f"""ALTER TABLE {table} ADD COLUMN row_checksum BIGINT;
-        DO $$ BEGIN IF current_setting('data_checksums') = 'off' THEN {" ".join(steps)} END IF; END $$"""
+    return f"""DO $$ BEGIN IF current_setting('data_checksums') = 'off' THEN {" ".join(steps)}
+               ELSE {adding}; END IF; END $$"""
 
 
 def _setting(table: str, column: str, value: str, written: list[str]) -> str:
