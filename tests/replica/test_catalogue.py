@@ -47,6 +47,8 @@ async def test_the_next_primary_has_every_row_of_a_blank_page_that_was_used(trio
     trio.kill(primary)
     await trio.wait_for(lambda roles: "primary" in roles)
     trio.start(primary)
+    await trio.healthy()
+    await trio.shows(lambda statuses: all(each and not each.unchecked for each in statuses))
     with contextlib.ExitStack() as stack:
         stack.callback((admin := await administrator(trio, (await trio.healthy())[0])).terminate)
         await admin.execute(_BY_INDEX)

@@ -6,6 +6,7 @@ import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from enbanc.gateway.status.store import StoreWatch
@@ -85,9 +86,11 @@ async def test_a_node_stops_though_its_database_stalls_as_its_certificate_expire
         trio.authority.issue(Role.STORE, name, folder, hosts=[HOST], days=seconds / 86400)
         trio.start(standby)
         await trio.wait_for(lambda roles: roles[standby] == "standby" or trio.ended(standby))
-        if not trio.ended(standby):
+        with contextlib.suppress(LookupError, psutil.NoSuchProcess):  # It may have begun to stop.
+            trio.program(standby, "bin/postgres").suspend()
             break
-    trio.program(standby, "bin/postgres").suspend()
+    else:
+        pytest.fail("its certificate expired before it had followed the primary")
     await until(lambda: trio.ended(standby))
     assert f"the certificate of {name} has expired" in trio.log(standby)[since:].splitlines()[-1]
     trio.issue(Role.STORE, name)

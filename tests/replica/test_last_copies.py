@@ -177,9 +177,11 @@ async def test_a_standby_with_a_bad_block_that_it_has_replayed_does_not_win(trio
         block = await commit_past_a_block(trio, load, primary)
         await replayed(trio, primary, ahead, behind)
         spoil(trio, ahead, block)
-        async with superuser(trio, primary) as admin:
+        async with superuser(trio, primary) as admin, asyncio.timeout(120):
             sender = "SELECT pid FROM pg_stat_replication WHERE application_name = $1"
-            os.kill(await admin.fetchval(sender, (await status(trio, behind)).name), signal.SIGSTOP)
+            while not (pid := await admin.fetchval(sender, (await status(trio, behind)).name)):  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+            os.kill(pid, signal.SIGSTOP)
         await load.advance()
         last = (await status(trio, ahead)).vote
         trio.kill(primary)
@@ -201,6 +203,7 @@ async def test_a_standby_that_reconnects_copies_no_bad_block(tmp_path: Path) -> 
             await replayed(trio, primary, standby, restarted)
             good = log_file(trio, primary, block).read_bytes()[: block.lsn % SEGMENT + BLOCK]
             spoil(trio, primary, block)
+            await trio.stop_intake(standby)
             trio.drop_intake(standby)
             trio.kill(restarted)
             trio.start(restarted)

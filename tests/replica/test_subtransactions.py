@@ -107,7 +107,7 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
 ) -> None:
     """It begins again at once. The log must get a list of transactions from which a node could open."""
     primary, *_ = await trio.healthy()
-    since, begun = len(trio.log(primary)), asyncio.Event()
+    begun = asyncio.Event()
 
     async def persist() -> None:
         while True:
@@ -135,6 +135,7 @@ async def test_another_programs_savepoints_are_ended_before_they_outlast_the_log
             await admin.execute("CHECKPOINT")  # as every 30 s
         await admin.execute("SELECT pg_switch_wal(), txid_current()")
         first = await admin.fetchval("SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
+        since = len(trio.log(primary))
         for _ in range(64):
             if "transactions were ended" in trio.log(primary)[since:]:
                 break

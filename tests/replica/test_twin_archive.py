@@ -51,7 +51,8 @@ async def test_another_nodes_archive_is_judged_by_its_newest_history(
 async def archive_note(trio: Trio, node: int, words: str) -> None:
     async with await open_store(trio.address) as store:
         await store.registry.put("note", words.encode())
-    async with superuser(trio, (await trio.roles()).index("primary")) as admin:
+    roles = await trio.wait_for(lambda roles: "primary" in roles)
+    async with superuser(trio, roles.index("primary")) as admin:
         name = await admin.fetchval("SELECT pg_walfile_name(pg_switch_wal())")
         await admin.execute("SELECT pg_logical_emit_message(true, 'test', '')")
     await until(lambda: any((trio.folder(node) / "archive").rglob(f"{name}-*")), 0.2)
@@ -75,6 +76,7 @@ async def test_the_archive_of_a_disk_from_a_twin_timeline_restores_the_store(tmp
         trio.swap_disk(returning, "old")
         trio.start(returning)
         await trio.healthy()
+        await trio.archived()  # Its log reaches its new archive before another node's backup does.
         await archive_note(trio, returning, "confirmed")
         trio.kill()
         status, shown = await command("restore", trio.folder(returning), "--store", tmp_path / "new.db")
