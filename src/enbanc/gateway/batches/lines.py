@@ -12,9 +12,9 @@ import msgspec
 import structlog
 
 from enbanc.chores import describe
+from enbanc.domain.masks import AskedTerms
 from enbanc.domain.request import (
     MAX_SEED,
-    AskedTerms,
     ConversationRequest,
     RequestError,
     SessionRequest,
