@@ -187,6 +187,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | Entry | Records |
 | --- | --- |
 | [outside-check](outside-check.md) | A second checker, written from the manual alone, and its runs |
+| [rerun-of-cases](rerun-of-cases.md) | The scripts of older bugs, after the fixes to 0.4.0 |
 | [release-check](release-check.md) | The bugs' scripts, an upgrade from 0.3.0, and installing |
 | [review-changed-tests](review-changed-tests.md) | Whether each test that 0.3.0 changed is as strict as before |
 | [changed-fault-tests](changed-fault-tests.md) | The same for 0.4.0 |

@@ -23,3 +23,5 @@ Until its check, the damaged primary works without the page's rows, and so does 
 
 Nothing cures a row that every node has lost. `test_a_row_of_the_catalogue_that_every_node_has_lost_comes_back` deletes one, and still fails. No merge from the archive was tried:
 the catalogue's rows refer to each other and to files, and nothing lists those that should exist. The way out is to restore an earlier moment into a new store.
+
+**Tried again, and failed.** Merging the rows of `pg_class` from an earlier copy made a rewritten table read as empty, with no error, and brought a dropped one back broken. Replaying the archive to just before the wipe was not tried.

@@ -19,3 +19,5 @@ Only the dead primary knows, so an election that goes on in one case loses a con
 Two ways round were weighed and not built. The time at which the log's file last changed misses a write that had stalled. A relay in the node would know what PostgreSQL was sent, but every commit would pass through it.
 
 **A whole node crashes.** Its disk may then be old too, and etcd has lost its majority, as in 0.4.0. `test_two_whole_disks_elect_after_one_crashed_while_the_third_is_dead` shows it on the rule alone.
+
+**Tried again, and undone.** Keeping the proof at the last place that was seen lets the two elect. But with a bad last block of log, real nodes then lost a confirmed commit, where today they stay down.

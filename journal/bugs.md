@@ -629,3 +629,5 @@ The README's known issues say which are still open.
 - [LEAK-84: undelete overlooked an erased kin's Hide if the draft had a matter](bug-leak-84-kin-of-a-matter.md)
 - [LEAK-87: stopping a batch left the prefill of its text](bug-leak-87-batchs-prefill.md)
 - [OTHER-61: a restore did not say that it had failed sessions](bug-other-61-unmentioned-failures.md)
+- [STOP-91: one bit in a row's key defeats the repair](bug-stop-91-flipped-key.md)
+- [STOP-93: doubled statistics kept an index of the catalogue from being rebuilt](bug-stop-93-doubled-statistics.md)

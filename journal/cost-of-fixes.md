@@ -34,3 +34,12 @@ Those under way are protected as before, and a full cluster writes about 4% less
 | 6a03cde2 | 14.12\*, 16.73, 16.35 | 16.73\*, 19.69, 19.30 | 4.02, 3.37, 3.77 s | 2.64, 2.36, 1.69 s | 0, 0, 0 |
 
 By the logs, the killed node was the primary in the first six runs. The last row ran alone on another such machine, with `--compare 3`, so its speeds are no comparison. No compared session differed from the reference. The queue was [STOP-79](bug-stop-79-failover-queues.md).
+
+    ./run bench workday --conditions large-models --seed 1 --compare 3 --window 60
+
+| Commit | Slowest 1% | Median | Tokens/s in all | First token, p99 | Processor time |
+| --- | --- | --- | --- | --- | --- |
+| 988ffa1c | 12.70, 13.37, 12.72 | 19.08, 19.34, 19.44 | 7,853, 7,862, 7,874 | 1.93, 1.99, 1.96 s | 3,158, 3,032, 3,029 s |
+| 5c5c15ac | 12.06, 12.63, 12.99 | 18.68, 18.75, 18.96 | 7,577, 7,616, 7,706 | 2.04, 2.12, 2.25 s | 3,286, 3,241, 3,186 s |
+
+No session queued.

@@ -160,3 +160,15 @@ A model that wrote none of them read the changed tests of overload, disputes, ad
 | `test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too` | **Slightly weaker.** It no longer wanted the firm distrusted exactly once. It does again |
 | `test_choices.py`, `test_choice_orders.py` | Looser about references to first drafts, and about Hides that must not hold. `test_lines.py` covers the latter |
 | All others | As strict, or stricter |
+
+## From `5c5c15ac` to `7e29524c`
+
+A model that had not written them read these.
+
+| Test | Verdict |
+| --- | --- |
+| `test_catalogue.py`, `test_identities.py`, `test_last_copies.py`, `test_subtransactions.py`, `test_twin_archive.py` | As strict. Each now waits for a state that it had assumed. The races were found by reading |
+| `test_choice_orders.py` | Its model now counts a first draft with a Hide as kin, as the product does since LEAK-89 |
+| `test_a_statement_is_no_instruction_whatever_stands_before_its_verb` | It had lost its four cases with "Engage". They are back |
+
+`test_witnesses.py` failed under each of 11 mutations of its fix.

@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import os
+from unittest.mock import AsyncMock, MagicMock
 
 import asyncpg
 import pytest
 
-from enbanc.replica.integrity import pages
+from enbanc.replica.integrity import catalogue, pages
 from enbanc.store import open_store
 from enbanc.store.postgres.servers import LOST
 from tests.replica.test_blank_outcomes import administrator, condemned_since
 from tests.replica.test_pages import EVICT, PAGE, evict, overwritten
 from tests.replica.trio import Trio
+from tests.store.server import Server
 
 _COUNT = "SELECT count(*) FROM pg_trigger WHERE tgrelid > 0"
 _BY_INDEX = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off"
@@ -102,3 +104,26 @@ async def test_the_next_primary_finds_roles_and_long_values_whose_blank_pages_we
                 found = await admin.fetchval("SELECT value FROM enbanc.wide")
     assert found == value
     assert set(others).isdisjoint(condemned_since(trio, since))
+
+
+@pytest.mark.heavy
+async def test_an_index_is_rebuilt_though_analyze_has_doubled_a_row(monkeypatch: pytest.MonkeyPatch) -> None:
+    index = "pg_statistic_relid_att_inh_index"
+    itself = f"indexrelid = '{index}'::regclass"
+    with Server() as server:
+        server.sql(f"UPDATE pg_index SET indisready = false, indisvalid = false WHERE {itself}")
+        rows = server.sql("SELECT count(*) FROM pg_statistic")
+        server.sql("INSERT INTO pg_statistic SELECT * FROM pg_statistic LIMIT 1")
+
+        async def login(*_: object, **__: object) -> asyncpg.Connection:
+            return await asyncpg.connect(
+                host=str(server.root), port=server.port, user="boss", database="postgres"
+            )
+
+        monkeypatch.setattr(pages, "login", login)
+        monkeypatch.setattr(pages, "damage", AsyncMock(return_value=None))
+        monkeypatch.setattr(catalogue, "logins_without_indexes", contextlib.nullcontext)
+        monkeypatch.setattr(catalogue, "_broken_indexes", AsyncMock(return_value=[index]))
+        await catalogue.mend("node", MagicMock())
+        assert server.sql(f"SELECT count(*) FROM pg_index WHERE indisvalid AND {itself}").split() == ["1"]
+        assert server.sql("SELECT count(*) FROM pg_statistic") == rows

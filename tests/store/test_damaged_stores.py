@@ -360,6 +360,25 @@ async def test_a_bit_that_flips_in_a_rows_header_is_seen_on_any_postgres(tmp_pat
         assert await repair.merge(server.address(), tmp_path / "backup") == (1, [])
 
 
+@pytest.mark.heavy
+@pytest.mark.xfail(strict=True, raises=StoreError, reason="STOP-91: its index is rebuilt over both rows")
+async def test_a_key_that_flips_into_its_neighbours_is_repaired(tmp_path: Path) -> None:
+    with Server() as server:
+        async with await open_store(server.address()) as store:
+            for name in "note-2", "note-3":
+                await store.registry.put(name, name.encode().upper())
+        await backups.back_up(server.address(), tmp_path / "backup")
+        place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.documents')")
+        server.crash()
+        file = server.root / "data" / place.split()[-1]
+        file.write_bytes(file.read_bytes().replace(b"note-3", b"note-2"))
+        server.start()
+        assert await repair.check(server.address())
+        assert (await repair.merge(server.address(), tmp_path / "backup")).missing == []
+        async with await open_store(server.address()) as store:
+            assert [await store.registry.get(name) for name in ("note-2", "note-3")] == [b"NOTE-2", b"NOTE-3"]
+
+
 @pytest.mark.parametrize("address", ["sqlite"], indirect=True)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-38: only its entry is a witness to it")
 async def test_a_precedent_that_is_lost_with_its_entry_is_missed(store: Store, address: str) -> None:

@@ -151,15 +151,16 @@ async def test_a_line_does_not_outlast_the_hides_of_an_earlier_one(
     real, deleted = getattr(owner, name), []
 
     async def after_a_deletion(*given: Any, **named: Any) -> None:
-        if not deleted:
-            deleted.extend(await office.open_sessions())
-            for session in deleted:
-                await office.delete(session)
+        for session in [] if deleted else await office.open_sessions():
+            await office.delete(session)
+            deleted.append(session)
         await real(*given, **named)
 
     monkeypatch.setattr(owner, name, after_a_deletion)
     others = [line("b", url, **body, mask={"hide": ["kite"]}), line("c", url, **body)]
-    batch = await office.run([line("a", url, **body, mask=HIDE), *others], url)
+    batch = await office.submit([line("a", url, **body, mask=HIDE), *others], url)
+    await until(lambda: deleted)  # No token is written before that.
+    batch = await office.ended(batch)
     barred = [(each, "earlier_hide_failed") for each in "bc" if case != "its matter lasts"]
     assert await office.failures(batch) == [("a", "session_deleted"), *barred]
 

@@ -26,6 +26,10 @@ _DISCONNECT = """
     SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
     WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"""
 """A connection remembers which rows it did not find."""
+_DROP_SECOND_STATISTICS = """
+    DELETE FROM pg_statistic WHERE ctid <> ALL (ARRAY(
+        SELECT min(ctid) FROM pg_statistic GROUP BY starelid, staattnum, stainherit))"""
+"""ANALYZE adds a row for each that it does not find, and no index could be built over both."""
 _IS_GUARDED = "SELECT FROM pg_event_trigger WHERE evtname = 'enbanc_guard'"
 _GUARD = f"""
     CREATE OR REPLACE FUNCTION enbanc_guard() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
@@ -63,8 +67,8 @@ async def mend(node: str, disk: Disk) -> None:
             if found and not isinstance(found, pages.LostPage):
                 return
             log.warning("rebuilding indexes of the catalogue", indexes=broken)
-            for index in broken:
-                await glance(admin, f"REINDEX INDEX {index}", _PATIENCE_S)
+            for statement in _DROP_SECOND_STATISTICS, *(f"REINDEX INDEX {index}" for index in broken):
+                await glance(admin, statement, _PATIENCE_S)
         await glance(admin, _DISCONNECT, _PATIENCE_S)
 
 
