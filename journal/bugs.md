@@ -631,3 +631,4 @@ The README's known issues say which are still open.
 - [OTHER-61: a restore did not say that it had failed sessions](bug-other-61-unmentioned-failures.md)
 - [STOP-91: one bit in a row's key defeats the repair](bug-stop-91-flipped-key.md)
 - [STOP-93: doubled statistics kept an index of the catalogue from being rebuilt](bug-stop-93-doubled-statistics.md)
+- [LEAK-91: a path's backslash took the first letter of a hidden term](bug-leak-91-false-escapes.md)

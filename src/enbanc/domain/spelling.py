@@ -107,10 +107,18 @@ def plain(text: str) -> View:
     return _view(text, np.delete(codes, dropped), np.delete(origins, dropped))
 
 
-def unescaped(text: str) -> View | None:
-    """With &amp; and %26 as &, and so on. None if it has no such. Its end has a `source` too."""
+def unescaped(text: str) -> list[View]:
+    """Its other readings, with &amp; and %26 as &, and so on. The end of each has a `source` too.
+
+    A path's backslash may look like an escape and take a term's letter, so one reading has only sure ones.
+    """
+    readings = _unescaped(text, 1, only_sure=True), _unescaped(text, _LAYERS, only_sure=False)
+    return list({each.text: each for each in readings if each}.values())
+
+
+def _unescaped(text: str, depth: int, *, only_sure: bool) -> View | None:
     read, layers = text, list[NDArray[np.bool_]]()
-    while len(layers) < _LAYERS and (layer := _unescaped_once(read)):
+    while len(layers) < depth and (layer := _unescaped_once(read, only_sure)):
         read = layer[0]
         layers.append(layer[1])
     if not layers:
@@ -118,11 +126,11 @@ def unescaped(text: str) -> View | None:
     return View(text, read, lambda: functools.reduce(operator.getitem, layers, np.arange(len(text) + 1)))
 
 
-def _unescaped_once(text: str) -> tuple[str, NDArray[np.bool_]] | None:
+def _unescaped_once(text: str, only_sure: bool) -> tuple[str, NDArray[np.bool_]] | None:
     """With the offsets that are kept."""
     pieces, escapes, at = list[str](), list[tuple[int, int]](), 0
     for found in _ESCAPE.finditer(text):
-        if len(meant := _meant_by(found)) == 1:
+        if not (only_sure and found.lastgroup) and len(meant := _meant_by(found)) == 1:
             pieces += text[at : found.start()], meant
             escapes.append(found.span())
             at = found.end()

@@ -65,3 +65,18 @@ def test_a_company_of_generic_words_is_hidden_without_its_legal_form() -> None:
     found = ShortForms(lambda _: True).added_to([("Legal & General Ltd", "Party")])
     hidden = hide(["Pay Legal and General now"], found, Terms(), Source(), lambda _: True)
     assert hidden.texts == ["Pay [Party 1] now"]
+
+
+@pytest.mark.parametrize(
+    ("term", "before", "spelt"),
+    [
+        ("Nestlé", "clients\\", "nestl%C3%A9"),
+        ("Rowan & Tate", "C:\\", "rowan &amp; tate"),
+        ("AB&C", "50%", "AB&amp;C"),
+    ],
+)
+def test_what_only_looks_like_an_escape_takes_no_letter_from_a_term(
+    term: str, before: str, spelt: str
+) -> None:
+    hidden = hide([f"See {before}{spelt} now"], {}, Terms((term,)), Source(), str.islower)
+    assert hidden.texts[0].lower() == f"see {before}[name 1] now".lower()

@@ -109,8 +109,8 @@ class Haystack:
 
     def find(self, term: Term, whole: bool, only_new: bool) -> Iterator[Place]:
         yield from self._as_written(term, whole, only_new)
-        if view := self._unescaped:
-            for last, start, end in self._as_read._as_written(term, whole, only_new=False):
+        for view, read in zip(self._unescaped, self._as_read, strict=True):
+            for last, start, end in read._as_written(term, whole, only_new=False):
                 yield (
                     self.start + view.source(last),
                     self.start + view.source(start),
@@ -118,9 +118,8 @@ class Haystack:
                 )
 
     @functools.cached_property
-    def _as_read(self) -> "Haystack":
-        assert self._unescaped
-        return Haystack(self._unescaped.text, self._ordinary, self._effort)
+    def _as_read(self) -> list["Haystack"]:
+        return [Haystack(view.text, self._ordinary, self._effort) for view in self._unescaped]
 
     def _as_written(self, term: Term, whole: bool, only_new: bool) -> Iterator[Place]:
         shown, text = plain(term.text).text.strip(), self._plain.text

@@ -53,8 +53,8 @@ class Search:
     def find(self, term: Term, *, whole: bool = False) -> list[Match]:
         """With `whole`, none that is inside a word. A term with escapes also stands for what it reads as."""
         found = self._as_spelt(term, whole)
-        if meant := unescaped(term.text):
-            return sorted({*found, *self._as_spelt(term._replace(text=meant.text), whole)})
+        for meant in unescaped(term.text):
+            found = sorted({*found, *self._as_spelt(term._replace(text=meant.text), whole)})
         return found
 
     def _as_spelt(self, term: Term, whole: bool) -> list[Match]:
