@@ -8,7 +8,7 @@ The same holds if the step or the first draft has a matter, or if the first draf
 **Cause.** Such a step stores no family, so the Hide's family is not named after the first draft.
 
 **Fix.** Every continuation, masked or not and in any matter, refers to the *origins* of all its sources: one empty scope for each first draft. A request heeds the Hides of every family whose sessions refer to one of its origins. Two drafts with a common ancestor have a common first draft, so no step can break the link. Families' names no longer mean anything.
-An origin is a digest of the first draft's words. So alternatives share one, which they did not before: a Hide in the continuation of one missed the others. A continuation that 0.4.0 saved gets its origins [at the upgrade](bug-leak-72-old-kin.md).
+An origin is a digest of the first draft's words. So alternatives share one, which they did not before: a Hide in the continuation of one missed the others. A continuation that 0.4.0 saved is followed up its parents.
 "Try another seed" now names its draft as a source even if that has a matter.
 
 **Tests.** `test_a_later_hide_binds_across_any_step`, and the four after it in `tests/gateway/masking/test_lines.py`. One plays random histories against the rule. The model in `test_choice_orders.py` forbade a Hide from another line, and now demands those of kin.

@@ -6,8 +6,8 @@
 
 **Cause.** The ids of a source's ancestors became origins, and not its own.
 
-**Fix.** Its own does too. [The upgrade](bug-leak-72-old-kin.md) now saves the origins of old continuations.
+**Fix.** Its own does too.
 
 **Test.** `test_a_hide_binds_an_old_drafts_children_once_it_is_deleted`.
 
-**Cost and limit.** A continuation refers to two origins for each first draft.
+**Cost and limit.** A continuation refers to two origins for each first draft. Deleting an old draft can still cut the link to its old children, if the Hide was made in a line that did not pass through it, or if it is over 20 steps down.

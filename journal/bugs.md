@@ -632,3 +632,4 @@ The README's known issues say which are still open.
 - [STOP-91: one bit in a row's key defeats the repair](bug-stop-91-flipped-key.md)
 - [STOP-93: doubled statistics kept an index of the catalogue from being rebuilt](bug-stop-93-doubled-statistics.md)
 - [LEAK-91: a path's backslash took the first letter of a hidden term](bug-leak-91-false-escapes.md)
+- [LEAK-92: a failed line's readable Hides were dropped beside an unknown field](bug-leak-92-dropped-hides.md)

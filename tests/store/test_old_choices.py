@@ -5,22 +5,16 @@ from typing import Any
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from enbanc.domain.masks import Terms
 from enbanc.domain.spelling import term_key
 from enbanc.gateway.masking.choices import Choices
 from enbanc.store import Store
-from enbanc.store.database import Statement
-from enbanc.store.integrity import lost_scopes
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.scopes import _unstamped
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
-from enbanc.store.tables import chunks
-from enbanc.store.tables.families import kin_of, origin_at, origin_of
-from enbanc.store.tables.scopes import NEW, Change, Choice, matter_key, referring
-from tests.store.samples import request
+from enbanc.store.tables.scopes import matter_key
 from tests.store.test_terms import is_all_erased, scope
 
 SALE = matter_key("Sale")
@@ -102,42 +96,3 @@ async def test_only_a_hide_that_was_surely_taken_back_is_released(address: str, 
         assert await in_force(store, "plain") == Terms(("heron", "kite"), ("ELK", "owl"))
         assert await in_force(store, "child") == Terms(("heron", "ibis", "kite", "owl"), ("ELK",))
         assert (await store.scopes.read("ann", [])).version == 1
-
-
-async def test_old_drafts_find_the_hides_of_their_kin(address: str) -> None:
-    short, long = request(prompt_text="The deal"), request(prompt=[7] * 5000, prompt_text="A lease. " * 900)
-    drafts = {
-        "short": short,
-        "step": request(parent="short"),
-        "hiding": request(parent="step"),
-        "seed": short,
-        "long": long,
-        "long-hiding": replace(long, parent="long"),
-        "orphan": request(parent="deleted"),
-        "stranger": request(prompt_text="Other words"),
-    }
-    hiding = "hiding", "seed", "long-hiding", "orphan", "stranger"
-    async with Store(database := connect(address)) as store:
-        await migrate(database, MIGRATIONS[:7])
-        await add(store, "undecodable", "")
-        for name, new in drafts.items():
-            [record], chunking = await chunks.plan(database, {name: new})
-            scopes, change = [name] * (name in hiding), Change({name: 0}, [Choice(("elk",), NEW)])
-            sql = """INSERT INTO sessions (id, user_id, roster, matter, created_at, scopes, request, packs)
-                     VALUES ($1, 'ann', 'r', '', 0, $2, $3, $4)"""
-            insert = Statement(sql, (name, ",".join(scopes), *record))
-            assert await database.transact(insert, *chunking, *referring(name, "ann", scopes, change))
-        await migrate(database)
-        assert [each async for some in lost_scopes.losses(database) for each in some] == []
-        for gone in "short", "long":
-            await store.sessions.delete(gone)
-        for origins, kin in [
-            ([origin_of(short)], {"hiding", "seed"}),
-            ((await store.scopes.of(["step"]))["step"], {"hiding", "seed"}),
-            ([origin_of(long)], {"long-hiding"}),
-            ([origin_at("deleted")], {"orphan"}),
-        ]:
-            assert (await kin_of(database, "ann", origins)).keys() == kin
-        for name in *drafts, "undecodable":
-            await store.sessions.delete(name)
-        assert await is_all_erased(store)

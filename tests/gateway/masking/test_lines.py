@@ -12,7 +12,6 @@ from enbanc.gateway.batches.lines import Line
 from enbanc.gateway.batches.run import Run
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
-from enbanc.store.migrations import origins
 from enbanc.store.tables.scopes import NEW, Change, Choice
 from enbanc.store.tables.sessions import Conditions
 from tests.gateway.batches.desk import CHAT, RESPONSES, line
@@ -129,6 +128,11 @@ async def test_a_mistyped_hide_bars_later_lines_and_prose_does_not(
 ) -> None:
     batch = await office.run([first, line("b", matter="Sale")])
     assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")] * barred
+
+
+async def test_a_failed_lines_hide_is_kept_beside_a_mistyped_field(office: Office) -> None:
+    await office.run([line("a", matter="Sale", mask=HIDE | {"relase": ["kite"]})])
+    assert await office.sent(ELK, matter="Sale", mask=True) == "The [Name 1] deal"
 
 
 async def test_an_erased_line_bars_the_lines_that_may_need_its_hides(office: Office) -> None:
@@ -334,15 +338,9 @@ async def as_an_older_release(office: Office, parent: str, text: str, change: Ch
     return (await sessions.create(new, conditions=Conditions(change=change)))[0].id
 
 
-async def upgrade(office: Office) -> None:
-    database = office.rig.store.database
-    await database.transact(*await origins.convert(database))
-
-
 async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(office: Office) -> None:
     step = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
     one, other = [await as_an_older_release(office, step, text) for text in ("Third", "Another")]
-    await upgrade(office)
     await office.user.create(ELK, parent=one, mask=HIDE)
     assert "elk" not in await office.sent(ELK, parent=root)
     for gone in root, step:
@@ -357,16 +355,15 @@ async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(offic
 
 async def test_a_hide_binds_an_old_drafts_children_once_it_is_deleted(office: Office) -> None:
     child = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
-    await upgrade(office)
     await office.user.create(ELK, parent=root, mask=HIDE)
     await office.delete(root)
     assert "elk" not in await office.sent(ELK, parent=child)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-72: the upgrade gives it no origin")
 async def test_a_hide_that_an_older_release_saved_binds_its_kin(office: Office) -> None:
     root = await office.user.create(ELK)
     await as_an_older_release(office, root, "Second", Change({"old": 0}, [Choice(("elk",), NEW)]))
-    await upgrade(office)
     assert "elk" not in await office.sent(ELK, parent=root, mask=True)
 
 

@@ -152,14 +152,14 @@ class Line:
             elif "matter" in fields or not _MATTER.search(self.content):
                 key = NO_MATTER
             mask = fields.get("mask")
-            if key != "" and isinstance(mask, dict) and "hide" in mask and _is_understood(mask):
+            if key != "" and isinstance(mask, dict) and "hide" in mask:
                 hides: requests.Fields = {"matter": label, "mask": {"hide": mask["hide"]}}
                 if not label:
                     hides |= {"parent": fields.get("previous_response_id") or None, "referred": self.sources}
                 if mask["hide"] and (label or hides["parent"] or hides["referred"]):
                     await gateway.intake.keep_hides(asker, convert(hides, ConversationRequest))
                     self.result = msgspec.structs.replace(self.result, hides=key)
-                if len(_HIDE.findall(self.content)) < 2:
+                if _is_understood(mask) and len(_HIDE.findall(self.content)) < 2:
                     return
         except ApiError as error:
             if error.status != 404:  # A source is gone.

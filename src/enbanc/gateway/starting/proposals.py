@@ -20,7 +20,7 @@ from enbanc.domain.request import (
     resolve_tidied,
     tidied,
 )
-from enbanc.domain.session import Detail, NewSession
+from enbanc.domain.session import Detail, NewSession, Session
 from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
@@ -43,6 +43,8 @@ _BEFORE_MASKING = 2
 _GIVE_UP_AFTER = 200_000
 """Tokens past the limit."""
 _EXPIRE_EVERY_S = 2.0
+_OLDEST = 20
+"""Of an old continuation and its ancestors, so many become origins."""
 
 
 class Draft(NamedTuple):
@@ -149,9 +151,19 @@ class Drafts:
                     raise no_such_answer(name)
                 raise no_such_parent("mask_like" if name == request.mask_like else "parent")
             if not any(map(is_origin, scopes[name])):
-                scopes[name] += origin_of(draft.session), origin_at(name)
+                scopes[name] += await self._origins(draft.session)
             sources.add(draft, scopes[name], (await self._catalog.get(draft.session.roster)).tokenizer)
         return sources
+
+    async def _origins(self, session: Session) -> set[str]:
+        """Of one that has none saved: a first draft, or a continuation from before schema 8."""
+        first, line = session, [session.id]
+        while first.parent:
+            line.append(first.parent)
+            if not (parent := await self._store.sessions.get(first.parent, Detail.TEXT)):
+                break
+            first = parent
+        return {origin_of(session), origin_of(first), *map(origin_at, line[-_OLDEST:])}
 
     def _resolve(
         self, user: User, request: SessionRequest, entry: Entry, to_mask: bool

@@ -17,7 +17,6 @@ from enbanc.store.migrations import (
     installation,
     inventory,
     live_firm,
-    origins,
     prefix_cache,
     queue,
     restoring,
@@ -55,7 +54,6 @@ MIGRATIONS: Sequence[Migration] = (
         *waiting_requests.STEPS,
     ),
     (
-        *origins.STEPS,
         # A part that adds a table or changes a trigger goes after this one.
         *stored_checksums.STEPS,
         *restoring.STEPS,

@@ -138,15 +138,15 @@ async def _convert(database: Reader) -> list[Statement]:
             if its := [key] * bool(key) + [session] * bool(carried):
                 sessions.append((session, key or None, ",".join(its)))
     return [
-        *writing(
+        *_writing(
             "INSERT INTO scopes SELECT user_id, scope, 1, names, choices FROM {batch}",
             Batch("user_id TEXT, scope TEXT, names INTEGER, choices {blob}", scopes),
         ),
-        *writing(
+        *_writing(
             "INSERT INTO terms SELECT * FROM {batch}",
             Batch("user_id TEXT, matter TEXT, id TEXT, term TEXT, kind TEXT", names),
         ),
-        *writing(
+        *_writing(
             """UPDATE sessions SET matter_key = batch.keyed, scopes = batch.scopes FROM {batch}
                WHERE sessions.id {is_batch_id}""",
             Batch("id TEXT, keyed TEXT, scopes TEXT", sessions),
@@ -160,7 +160,7 @@ def _adds_to(own: Choice, matters: Choice | None) -> bool:
     return not (matters.hidden_at and {*own.spellings} <= {*matters.spellings})
 
 
-def writing(sql: str, batch: Batch) -> Iterator[Statement]:
+def _writing(sql: str, batch: Batch) -> Iterator[Statement]:
     rows: Sequence[Row] = batch.rows
     for first in range(0, len(rows), _AT_ONCE):
         yield Statement(sql, batch=Batch(batch.columns, rows[first : first + _AT_ONCE]))

@@ -41,7 +41,7 @@ def origin_of(first: NewSession) -> str:
 
 
 def origin_at(session: str) -> str:
-    """Links the lines that grew from this draft, even if it was deleted before they got their origins."""
+    """Links the drafts that an older release saved below this one, even once it is deleted."""
     return _ORIGIN + digest(session)
 
 
