@@ -9,3 +9,5 @@
 **Test.** `test_a_twin_that_keeps_failing_cannot_keep_a_text_from_being_read`, which failed without the fix. The slower cycle was not run on real processes.
 
 **Cost.** After a twin's second spell its texts are read twice for two minutes, then four, until the shunning server restarts.
+
+**Limit.** A model that read the change saw that the count of spells lasts as long as the process, so a tenth spell shuns a mended twin for hours. Its texts are then read twice. That was not run.
