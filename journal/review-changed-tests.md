@@ -161,6 +161,31 @@ A model that wrote none of them read the changed tests of overload, disputes, ad
 | `test_choices.py`, `test_choice_orders.py` | Looser about references to first drafts, and about Hides that must not hold. `test_lines.py` covers the latter |
 | All others | As strict, or stricter |
 
+## From `988ffa1c` to `c4a1dc9f`: files that had no verdict
+
+The reader, a model that wrote none of them, read the removed and changed lines. It ran only the test that it restored.
+
+| Tests | Verdict |
+| --- | --- |
+| `gateway/masking/test_verbs.py` | **Weaker, and restored.** Four statements with "Engage" went when two others came. They pass (run three times) |
+| `test_a_nudge_that_is_out_of_date_writes_nothing` | **Slightly weaker.** A nudge now has no copy of the session, and must open nothing, which is stricter. But the test no longer knows that each coordinator has handled it, and only waits for one later session. Not restored: no counter shows an ignored nudge |
+| `promises/test_overload.py` | The first seeds are back, a batch must be running just before the kills, and every batch is checked. **Still easier in two ways:** bulk work that ends is replaced, and `user_share = 1.0` keeps the one key from counting as a flood. Not restored, since the old loop could not end |
+| `coordinator/test_room.py` | A lesser demand beside the old one. Above the budget, the old bound is a strict expected failure (OTHER-42). The new case leaves out only the moment of the probe |
+| `replica/test_subtransactions.py` | As strict. The old case again fails if an innocent writer is ended. Only the new case, a program that calls itself enbanc, allows that. The expected failure is as at 988ffa1c |
+| `sabotage/builds.py` | As strict. The test still wants a wrong text, and no complaint of links. A refused answer is filed whole or not at all, so the second try adds no fault of its own. With latecomers off too, it shows that the checker catches stale lists, and says nothing of that guard |
+| `coordinator/test_links.py` | As strict: the exact count now includes the probe's three tokens |
+| `coordinator/test_sessions.py`, `test_vetting.py`, `upgrade/test_stores.py` | Stricter: a twin's unsaved tokens must go too, and there are more cases and one more release |
+| `store/test_damaged_texts.py`, `test_sessions.py`; the audit in `coordinator/test_consortium.py` | As strict: another class of connection, and a new name |
+| `engine/test_twins.py` | The strays have their first deadline again, 42 rounds where they had 100, but with a fixed measure of cost. With few sessions both twins now read, which is [the cost of WRONG-36](bug-wrong-36-state-digests.md), and the count is exact |
+| `engine/test_room.py`, `worker/test_landlord.py` | Rightly different: a shorter session may now [borrow room](../docs/prefix-cache.md). Only a borrower may pass, and the limits are the same |
+| `engine/test_spans.py`, `test_contracts.py`, `test_homes.py` | As strict. Checks begin with the first session, states that a twin sends whole count as restored, and `distrust` lost its arguments |
+| `gateway/test_late_writes.py`, `test_refusals_in_outages.py`, `test_openai.py` | Rightly different: choices are saved in one write, so a fault comes before or after it. The outcomes are the same or stricter. One expected failure now passes, with a shorter wait for a dead gateway |
+| `gateway/batches/test_promises.py` | Rightly different: a rule [fails the sessions that wait](bug-leak-27-waiting-sessions.md), and lines that a restore runs again must have new ids |
+| `gateway/test_contracts.py`, `test_held_up_releases.py`, `test_waiting.py`, `test_sessions.py` | Rightly different: a deletion erases her later prefills too, a release names what it has seen, a late error [cannot be parsed](../docs/openai.md), and a nudge has only an id |
+| `store/test_restores.py` | As strict: the one moment is now read from each session's ending |
+| `gateway/page/test_revisions.py`, `client/test_commands.py`, `gateway/masking/test_hiding.py`, `models/test_architectures.py` | No fault tests. They follow changed rules: a stopped revision strikes less, a release frees less, long texts share no cache, and large values stay in float32 |
+| All others that lost lines | As strict or stricter: stand-ins, names, arguments, more cases, and a mark of an expected failure that went |
+
 ## From `5c5c15ac` to `7e29524c`
 
 A model that had not written them read these.
