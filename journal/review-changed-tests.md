@@ -197,3 +197,5 @@ A model that had not written them read these.
 | `test_a_statement_is_no_instruction_whatever_stands_before_its_verb` | It had lost its four cases with "Engage". They are back |
 
 `test_witnesses.py` failed under each of 11 mutations of its fix.
+
+`test_disputes_are_read_while_other_reads_fill_a_slow_store` failed once a coordinator's first review made two readings. It had set the store's measured delay once, and the first reading measured it anew. The store now counts as slow throughout. The test still fails if the reading is not urgent.
