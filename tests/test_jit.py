@@ -1,4 +1,5 @@
 import os
+import shutil
 import subprocess
 import sys
 import tomllib
@@ -26,6 +27,16 @@ def test_a_cache_file_that_a_power_cut_emptied_is_made_again(tmp_path, kind):
     [file] = tmp_path.rglob(f"*.{kind}")
     file.write_bytes(b"")
     assert [run(), run()] == [[str(1 << 39), "0"], [str(1 << 39), "1"]]
+
+
+def test_a_second_copy_of_the_source_compiles_nothing(tmp_path):
+    shutil.copytree(Path(jit.__file__).parent, tmp_path / "copy/enbanc")
+    environment = os.environ | {"ENBANC_CACHE": str(tmp_path / "cache")}
+    hits = [
+        subprocess.check_output([sys.executable, "-c", PROGRAM], env=environment | more, text=True).split()[1]
+        for more in ({}, {"PYTHONPATH": str(tmp_path / "copy")})
+    ]
+    assert hits == ["0", "1"]
 
 
 def test_the_package_admits_only_the_minor_release_of_numba_that_is_tested():

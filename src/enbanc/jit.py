@@ -18,7 +18,12 @@ from typing import Any, TypeVar, cast
 
 import numba
 from llvmlite import ir
-from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.caching import (
+    CompileResultCacheImpl,
+    FunctionCache,
+    IndexDataCacheFile,
+    UserProvidedCacheLocator,
+)
 from numba.extending import intrinsic
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -47,8 +52,22 @@ def _stamp(module: str) -> str:
     return hashlib.sha256("".join([source, *imported]).encode()).hexdigest()[:16]
 
 
+class _Locator(UserProvidedCacheLocator):  # type: ignore[misc]
+    """Leaves the source's path out of the folder's name, so that equal installations share their kernels."""
+
+    @classmethod
+    def get_suitable_cache_subpath(cls, py_file: str) -> str:
+        return Path(py_file).parent.name
+
+
+class _Layout(CompileResultCacheImpl):  # type: ignore[misc]
+    _locator_classes = (_Locator, *CompileResultCacheImpl._locator_classes[1:])
+
+
 class _Cache(FunctionCache):  # type: ignore[misc]
     """Numba neither syncs nor locks its files. A power cut, a race or a full disk must cost only time."""
+
+    _impl_class = _Layout
 
     def _index_key(self, sig: Any, codegen: Any) -> Any:
         """Also turns to this key's own index. Compilers that share one overwrite each other's entries."""
