@@ -30,7 +30,7 @@ async def test_a_parcel_that_was_packed_while_idle_leaves_only_after_its_probe(
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"])
     worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": flat("m")}, 1))
     probing, may_end, parcel = threading.Event(), threading.Event(), MagicMock()
-    monkeypatch.setattr(worker._pacer, "_prove", lambda: probing.set() or may_end.wait(60))
+    monkeypatch.setattr(worker._pacer, "_prove", lambda: (probing.set(), may_end.wait(60), [])[-1])
     monkeypatch.setattr(worker.twins, "_port", Mock())
     line = worker.twins.outgoing[1] = Mock()
     worker.scorer.exchange.link(1)

@@ -24,6 +24,16 @@ async def test_no_answer_leaves_before_the_pass_ends() -> None:
     assert time.monotonic() - before >= 0.080
 
 
+async def test_each_probe_lasts_as_a_pass_of_its_own() -> None:
+    config = WorkerConfig(
+        firm="f", identity="i", models=["m"], coordinators=["c:1"], pass_ms=30, position_us=1000
+    )
+    paced = Pacer(config, lambda: [3, 48])
+    before = time.monotonic()
+    await paced.run(lambda: None, Effort(9), paced.now())
+    assert time.monotonic() - before >= 0.150
+
+
 async def test_the_given_share_of_passes_stall_within_the_range(monkeypatch: pytest.MonkeyPatch) -> None:
     stalls: list[float] = []
     monkeypatch.setattr(time, "sleep", stalls.append)

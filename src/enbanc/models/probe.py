@@ -10,6 +10,7 @@ from enbanc.models.bans import with_bans
 from enbanc.models.base import Model
 
 _LENGTHS = (1, 2, 3, 5, 13, 24)
+SHORT_PROBE_TOKENS, PROBE_TOKENS = 3, sum(_LENGTHS)
 _ENTRIES = 1024
 _HANDLE = 0
 _MOST_EARLIER = 7
@@ -34,7 +35,7 @@ def earlier_probes(model: Model) -> tuple[str, ...]:
 
 def short_probe(model: Model) -> str:
     """The same for one short prefix, which is cheap enough to follow every pass."""
-    return _digest(model, (3,), 64)
+    return _digest(model, (SHORT_PROBE_TOKENS,), 64)
 
 
 def probe_text(model: Model) -> I32:

@@ -91,11 +91,14 @@ class Holdings:
         pools = {folder: x.pools[fingerprint] for folder, x in self._held.items() if fingerprint in x.pools}
         return pools.get(self.folders[fingerprint]) if pools else None
 
-    def prove(self, *, fully: Container[str] = ()) -> None:
+    def prove(self, *, fully: Container[str] = ()) -> list[int]:
         """As `Watched.prove`, for every model, and `fully` for those named. It runs on the models' thread."""
-        for held in list(self._held.values()):
-            for name, watched in held.watched.items():
-                watched.prove(held.models[name], fully=name in fully)
+        return [
+            tokens
+            for held in list(self._held.values())
+            for name, watched in held.watched.items()
+            if (tokens := watched.prove(held.models[name], fully=name in fully))
+        ]
 
     def withdraw(self, model: str, in_use: Set[str] | None) -> bool:
         """Drop a model that has gone wrong, if no roster needs it and another remains."""

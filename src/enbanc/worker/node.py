@@ -248,10 +248,11 @@ class Worker:
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
 
-    def _prove(self) -> None:
+    def _prove(self) -> list[int]:
         """States outlive this process at a twin, which may never hear of a later probe."""
-        self.holdings.prove(fully=(givers := self.scorer.exchange.givers))
+        probes = self.holdings.prove(fully=(givers := self.scorer.exchange.givers))
         givers.clear()
+        return probes
 
     async def _probes(self) -> NoReturn:
         while True:
@@ -262,7 +263,7 @@ class Worker:
     async def _prove_fully(self) -> bool:
         """False if a model that no roster needs has failed. That is no reason to stop serving the others."""
         try:
-            await self._pacer.aside(partial(self.holdings.prove, fully=self.holdings.models))
+            await self._pacer.aside(partial(self.scorer.exchange.givers.update, self.holdings.models))
         except Unsound as error:
             if not self.holdings.withdraw(error.model, self._in_use()):
                 raise

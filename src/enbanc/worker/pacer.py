@@ -6,7 +6,7 @@ import random
 import statistics
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -21,8 +21,11 @@ _LATEST = 9
 class Pacer:
     """With nothing injected, a pass takes just its real compute time."""
 
-    def __init__(self, config: WorkerConfig, prove: Callable[[], None] = lambda: None) -> None:
-        """`prove` follows each piece of work, whose result is lost if it raises."""
+    def __init__(self, config: WorkerConfig, prove: Callable[[], Sequence[int]] = tuple) -> None:
+        """`prove` follows each piece of work, whose result is lost if it raises.
+
+        It returns the tokens of each call that it made of a model, and each is charged as a pass.
+        """
         self._config, self._prove = config, prove
         self._random = random.Random(config.stall_seed)
         self._thread = ThreadPoolExecutor(1, "pass")
@@ -44,32 +47,20 @@ class Pacer:
 
     async def run(self, work: Callable[[], _Result], effort: Effort, started: float) -> _Result:
         """The result of a pass whose `effort` was fixed at `started`, once the pass has ended."""
-        config, tokens = self._config, effort.tokens
-        end = started + config.pass_ms / 1e3 + effort.lasts_s(self._each_s)
-
-        def paced() -> _Result:
-            result = self._proven(work)
-            self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
-            return result
-
-        loop = asyncio.get_running_loop()
-        result = await loop.run_in_executor(self._thread, paced)
-        while self.now() < end:  # a stall began just as the thread finished
-            await loop.run_in_executor(self._thread, self._sleep_until, end)
-        if tokens:
+        result, probes = await self._proven(work, started + self._lasts_s(effort))
+        if tokens := effort.tokens:
             self._latest_s.append(self.now() - started)
             if (
                 not tokens == self._last_tokens == 1
             ):  # A model may have begun such a pass before it was asked.
                 self.shortest_s = min(self.shortest_s, self._latest_s[-1])
             self._last_tokens = tokens
-        if self._random.random() < config.stall_rate:
-            self._freeze()
+        self._stall_by_chance(1 + probes)
         return result
 
-    async def aside(self, work: Callable[[], None]) -> None:
+    async def aside(self, work: Callable[[], object]) -> None:
         """Do work that runs no token through the model, on the thread that the passes use."""
-        await asyncio.get_running_loop().run_in_executor(self._thread, self._proven, work)
+        self._stall_by_chance((await self._proven(work, self.now()))[1])
 
     async def stall_at_random(self) -> None:
         """Freeze `stalls_per_s` times a second on average, busy or idle."""
@@ -81,10 +72,29 @@ class Pacer:
             self._freeze()
             await asyncio.sleep(0)
 
-    def _proven(self, work: Callable[[], _Result]) -> _Result:
-        result = guarded(work)
-        guarded(self._prove)
-        return result
+    async def _proven(self, work: Callable[[], _Result], end: float) -> tuple[_Result, int]:
+        """The result of work that lasts until `end`, and the number of probes that followed it."""
+
+        def paced() -> tuple[_Result, int, float]:
+            result = guarded(work)
+            self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
+            began, probes = self.now(), guarded(self._prove)
+            self._sleep_until(proven_at := began + sum(self._lasts_s(Effort(size)) for size in probes))
+            return result, len(probes), proven_at
+
+        loop = asyncio.get_running_loop()
+        result, probes, proven_at = await loop.run_in_executor(self._thread, paced)
+        while self.now() < proven_at:  # a stall began just as the thread finished
+            await loop.run_in_executor(self._thread, self._sleep_until, proven_at)
+        return result, probes
+
+    def _lasts_s(self, effort: Effort) -> float:
+        return self._config.pass_ms / 1e3 + effort.lasts_s(self._each_s)
+
+    def _stall_by_chance(self, passes: int) -> None:
+        for _ in range(passes):
+            if self._random.random() < self._config.stall_rate:
+                self._freeze()
 
     def _sleep_until(self, end: float) -> None:
         while (wait := end - self.now()) > 0:

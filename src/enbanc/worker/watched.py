@@ -5,7 +5,7 @@ import structlog
 
 from enbanc.decoding.arrays import I32, Batch, Lists, joined
 from enbanc.models.base import Model, States, Stretches
-from enbanc.models.probe import probe, short_probe
+from enbanc.models.probe import PROBE_TOKENS, SHORT_PROBE_TOKENS, probe, short_probe
 from enbanc.models.relay import Relay
 
 
@@ -32,10 +32,11 @@ class Watched(Relay):
         self._used = False
         self.prove(self, fully=True)  # so the short probe's digest is that of the model that is offered
 
-    def prove(self, served: Model, *, fully: bool) -> None:
+    def prove(self, served: Model, *, fully: bool) -> int:
         """Raise Unsound unless it scores as it did at first. Unless `fully`, only if it has been used since.
 
         A probe takes the room that is kept for drafts. Only if that fails does `served` make more.
+        Returns the tokens that it scored.
         """
         if fully or self._used:
             test = probe if fully else short_probe
@@ -50,6 +51,8 @@ class Watched(Relay):
                 self._used = False
             if found != self._digests[test]:
                 raise unsound(self.fingerprint, "it scores its probes otherwise than when it was loaded")
+            return PROBE_TOKENS if fully else SHORT_PROBE_TOKENS
+        return 0
 
     def _use(self) -> Model:
         self._used = True
