@@ -2,6 +2,7 @@ from typing import Any
 
 import pytest
 
+from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played, Timing
@@ -52,6 +53,15 @@ def test_every_session_alive_in_the_window_counts() -> None:
     lives = [(0, 19), (0, 21), (0, None), (109, 500), (111, 112)]
     counted = [Timing(20, 90).counts(record(submitted=start, ended=end)) for start, end in lives]
     assert counted == [False, True, True, True, False]
+
+
+def test_a_masked_session_is_compared_with_the_real_words_put_back() -> None:
+    masking, tokens = Masking("p", (), (Mask("[Party 1]", "Quillon"),), Terms(), rule=RULE), list(range(100))
+    assert difference(record(masking=masking, text=["Quillon pays"]), tokens, "[Party 1] pays") is None
+    assert "text" in str(
+        difference(record(masking=masking, text=["[Party 1] pays"]), tokens, "[Party 1] pays")
+    )
+    assert "token 99" in str(difference(record(masking=masking), [*tokens[:99], 0], "ab"))
 
 
 def test_any_difference_from_the_reference_is_found() -> None:

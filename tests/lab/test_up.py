@@ -75,6 +75,21 @@ def test_bench_plays_a_file_against_a_running_cluster(shared_cluster: Cluster, t
 
 
 @pytest.mark.heavy
+def test_bench_masks_every_request_and_still_compares(start_cluster: Start, tmp_path: Path) -> None:
+    cluster, prompt = start_cluster(plain(2)), "Quillon Ltd owes Jane Roe $900. Jane Roe may sue"
+    requests = [{"prompt": prompt, "max_tokens": 60, "ignore_eos": True, "seed": seed} for seed in range(4)]
+    requests.append({"prompt": [5, 6]})  # Token ids are refused only if the request is masked.
+    (tmp_path / "w.jsonl").write_text("\n".join(map(json.dumps, requests)))
+    done = enbanc(
+        "bench", tmp_path / "w.jsonl", "--mask", "--dir", cluster.directory, "--json", tmp_path / "r"
+    )
+    assert done.returncode == 0, done.stderr
+    report = json.loads((tmp_path / "r").read_text())
+    assert (report["outcomes"], report["compared"], report["wrong"]) == ({"finished": 4, "refused": 1}, 4, [])
+    assert any("must be masked" in session["detail"] for session in report["sessions"])
+
+
+@pytest.mark.heavy
 def test_a_restart_keeps_the_address_and_keys_and_no_node_outlives_up(start_cluster: Start) -> None:
     cluster = start_cluster(plain(2))
     before = cluster.manifest

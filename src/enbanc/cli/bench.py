@@ -42,6 +42,9 @@ def bench(
         bool,
         Option("--publish", help="Publish the commonest templates for the run, up to half of the cache."),
     ] = False,
+    mask: Annotated[
+        bool, Option("--mask", help="Mask every request as the page does: a preview, and then the session.")
+    ] = False,
     reconstruction: Annotated[Reconstruction | None, Option(help="For every request.")] = None,
     k: Annotated[int | None, Option("--k", min=1, help="For every request.")] = None,
     seed: Annotated[int | None, Option(min=0, help="Fixes the requests.", show_default="random")] = None,
@@ -69,7 +72,7 @@ def bench(
 
     Most built-in workloads warm up for 20 s, with a 90 s window and a 40 s limit. A file plays to its end.
     """
-    overrides = {"reconstruction": reconstruction, "k": k}
+    overrides = {"reconstruction": reconstruction, "k": k, "mask": mask or None}
     kind, _, cases = workload.partition(":")
     timing = heavy.TIMING if kind == "heavy" else _TIMINGS.get(workload, _TO_THE_END)
     if plot and not (workload == "overload" and importlib.util.find_spec("matplotlib")):

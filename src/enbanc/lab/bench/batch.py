@@ -118,4 +118,5 @@ class BatchLoad:
             outcome="finished",
             tokens=session.tokens,
             text=[answer["choices"][0]["text"]],
+            masking=session.masking,
         )

@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 
 from enbanc.client.sse import EventReader
+from enbanc.domain.masks import Masking
 from enbanc.lab.bench.workloads import Request, Unread
 
 MARK_EVERY = 100
@@ -55,6 +56,8 @@ class Attempt(msgspec.Struct, kw_only=True):
     """How many came in the first commit."""
     queued: bool = False
     """Whether it was told to wait."""
+    masking: Masking | None = None
+    """What the firms got, if it was masked."""
 
     @classmethod
     def of(cls, request: Request, lane: int, now: float) -> "Attempt":
@@ -171,14 +174,25 @@ class Client:
                     await asyncio.sleep(_RETRY_S)
 
     async def _submit(self, record: Attempt, headers: dict[str, str]) -> None:
-        async with self._http.post("/v1/sessions", json=record.body, headers=headers) as response:
-            if not response.ok:
-                self._end(record, "refused", f"{response.status} {await response.text()}")
-                await asyncio.sleep(float(response.headers.get("Retry-After", _RETRY_S)))
+        """Like the page, it holds a masked session to its preview. The wait for both counts."""
+        body = record.body
+        if body.get("mask"):
+            if not (preview := await self._post(record, "/v1/masks", body, headers)):
                 return
-            session = await response.json()
-        record.id, record.queued = session["id"], session.get("state") == "queued"
-        record.body = {name: session[name] for name in USED} | record.body
+            body = body | {"preview": preview["preview"]}
+        if session := await self._post(record, "/v1/sessions", body, headers):
+            record.id, record.queued = session["id"], session.get("state") == "queued"
+            record.body = {name: session[name] for name in USED} | record.body
+            record.masking = msgspec.convert(session.get("masking"), Masking | None)
+
+    async def _post(self, record: Attempt, path: str, body: dict[str, Any], headers: dict[str, str]) -> Any:
+        """The answer, or None if the attempt was refused."""
+        async with self._http.post(path, json=body, headers=headers) as response:
+            if response.ok:
+                return await response.json()
+            self._end(record, "refused", f"{response.status} {await response.text()}")
+            await asyncio.sleep(float(response.headers.get("Retry-After", _RETRY_S)))
+            return None
 
     async def _follow(
         self, record: Attempt, headers: dict[str, str], show: Callable[[str], None] | None

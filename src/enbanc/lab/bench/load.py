@@ -21,7 +21,7 @@ import msgspec
 import uvloop
 
 from enbanc.lab.bench.client import Attempt, Client, bearer, connect
-from enbanc.lab.bench.workloads import Workload, blinded
+from enbanc.lab.bench.workloads import Workload, WorkloadError, blinded
 
 _LANES_A_PROCESS = 500
 _MOST_PROCESSES = 8
@@ -166,6 +166,20 @@ class _Shard:
             timing.counts(record) and record.ended is None and now - record.submitted < timing.limit_s
             for record in self._current.values()
         )
+
+
+async def await_masking(urls: Sequence[str], key: str) -> None:
+    """Returns once each gateway has the model that finds names, which it fetches when first asked."""
+    for url in urls:
+        async with connect(url) as http:
+            while True:
+                async with http.post(
+                    "/v1/masks", json={"prompt": "Jane Roe"}, headers=bearer(key)
+                ) as response:
+                    if response.ok:
+                        break
+                    if (error := (await response.json())["error"])["code"] != "masking_not_ready":
+                        raise WorkloadError(f"{url} cannot mask: {error['message']}")
 
 
 async def enrol(url: str, admin_key: str, users: Sequence[str]) -> dict[str, str]:

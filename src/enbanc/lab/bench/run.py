@@ -23,7 +23,7 @@ from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.lab.bench import batch, builtin, gauges, heavy, overload, prefill, verify
 from enbanc.lab.bench.client import Attempt
-from enbanc.lab.bench.load import Load, Timing, enrol, play
+from enbanc.lab.bench.load import Load, Timing, await_masking, enrol, play
 from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import BenchReport, assemble
 from enbanc.lab.bench.rush import Arrivals
@@ -184,6 +184,8 @@ def _cluster(plan: Plan, say: Callable[[str], None]) -> Iterator[tuple[Cluster, 
             stack.enter_context(cluster)
         else:
             say(f"Using the cluster that runs at {cluster.url}, with the conditions and options that it has")
+        if plan.overrides.get("mask"):
+            asyncio.run(await_masking(cluster.manifest.urls or [cluster.url], cluster.manifest.admin_key))
         yield cluster, own
 
 
