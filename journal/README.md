@@ -21,6 +21,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes, once [the firm's other servers](bug-wrong-16-absent-server.md) have failed too |
 | [penalties](penalties.md) | Penalties act on the blend, and a session can stop at its clause's end | Yes |
 | [evaluating](evaluating.md) | The blend's loss is measured without showing any firm's | Yes |
+| [firms-scores](firms-scores.md) | A lawyer gets no number that comes from scores, and no vote among unequal weights | Yes |
 
 ### Scheduling
 

@@ -235,13 +235,12 @@ async def test_history_is_labelled_linked_searched_and_deleted(rig: Rig) -> None
     assert await found() == [second]
 
 
-@pytest.mark.parametrize(("reconstruction", "dropped"), [("uniform", 0.25), ("exact", None)])
-async def test_a_plain_reconstruction_shows_its_dropped_mass(
-    rig: Rig, reconstruction: str, dropped: float | None
-) -> None:
+@pytest.mark.parametrize("reconstruction", ["renormalize", "uniform"])
+async def test_a_lawyer_is_not_shown_the_dropped_mass(rig: Rig, reconstruction: str) -> None:
     session = await rig.user.create(reconstruction=reconstruction)
     await rig.puppet.commit(session, [500, 501, 502])
-    assert (await rig.user.get(f"/v1/sessions/{session}"))["dropped_mass"] == dropped
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["dropped_mass"] is None
+    assert [each["dropped_mass"] for each in (await rig.user.get("/v1/sessions"))["data"]] == [None]
 
 
 async def test_a_long_prompt_being_tokenized_holds_up_nobody_else(

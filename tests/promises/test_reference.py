@@ -15,7 +15,7 @@ UNEVEN = Conditions((Firm(weight=0.001), Firm(weight=1), Firm(weight=1), Firm(we
 GRID = [
     {"reconstruction": reconstruction, "k": k, "temperature": temperature, "top_p": top_p}
     for reconstruction, k, (temperature, top_p) in itertools.product(
-        Reconstruction, (1, 8, 64, 32000), ((0, 1), (0.3, 1), (0.8, 0.9), (1, 1), (1.5, 0.5), (2, 1))
+        Reconstruction, (2, 8, 64, 32000), ((0, 1), (0.3, 1), (0.8, 0.9), (1, 1), (1.5, 0.5), (2, 1))
     )
 ]
 UNCAPPED = "--max-entries", "32000"
@@ -30,6 +30,23 @@ async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(
         transcripts = await user.write(bodies)
         await user.assert_right(transcripts)
     assert len({transcript.text for transcript in transcripts}) > len(GRID) // 2
+
+
+async def test_a_vote_is_served_among_equal_weights_and_refused_where_they_would_name_a_firm(
+    start_cluster: Callable[..., Cluster], shared_cluster: Cluster
+) -> None:
+    votes = [{**settings, "k": 1} for settings in GRID if settings["k"] == 2] + [{"top_p": 0.01}]
+    async with Witness(start_cluster(plain(3))) as user:
+        bodies = [request(number, max_tokens=24, **settings) for number, settings in enumerate(votes)]
+        await user.assert_right(await user.write(bodies))
+    for name, settings in [
+        ("top_p", {"top_p": 0.49}),
+        ("k", {"k": 1, "reconstruction": "renormalize"}),
+        ("k", {"k": 1, "reconstruction": "uniform"}),
+    ]:
+        async with Witness(shared_cluster) as user:
+            status, answer = await user.call("POST", "/v1/sessions", json=request(0, **settings))
+        assert (status, answer["error"]["param"]) == (400, name)
 
 
 @pytest.mark.heavy

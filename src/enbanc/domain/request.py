@@ -27,6 +27,8 @@ MAX_SEED = 2**53 - 1
 MAX_STOPS = 16
 MAX_STOP_LENGTH = 256
 MAX_MESSAGES = 1000
+LEAST_TOP_P = 0.5
+"""On a roster of unequal weights. Below it, every firm is often left with just its best token."""
 
 Body = TypeVar("Body", bound=msgspec.Struct)
 Encode = Callable[[str], Sequence[int]]
@@ -215,6 +217,8 @@ def resolve_tidied(
     chat: EncodeMessages | None,
 ) -> tuple[list[int], Settings]:
     """`resolve` for a request that is `tidied` and `dated` already."""
+    if limits:
+        _refuse_a_vote(request, roster)
     limits = limits or Limits(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
@@ -323,6 +327,18 @@ def _is_text(value: object) -> bool:
     except RecursionError:
         raise RequestError("the body is nested too deeply", code="invalid_json") from None
     return True
+
+
+def _refuse_a_vote(request: SessionRequest, roster: Roster) -> None:
+    """Settings that cut every firm's row to one token turn the blend into a vote. A token's share of the
+    texts is then the weight of its voters, which names them. See journal/firms-scores.md."""
+    if len({member.weight for member in roster.members}) == 1:
+        return
+    why = "as the firms' weights differ and it would show a firm's best token; lower the temperature instead"
+    if request.top_p < LEAST_TOP_P:
+        raise RequestError(f"top_p cannot be below {LEAST_TOP_P}, {why}", "top_p")
+    if request.k == 1 and request.reconstruction is not Reconstruction.EXACT:
+        raise RequestError(f"k cannot be 1 under `{request.reconstruction}`, {why}", "k")
 
 
 def _template_variables(request: SessionRequest) -> TemplateKwargs:

@@ -29,7 +29,8 @@ class Overview(msgspec.Struct, kw_only=True):
     matter: str
     parent: str | None
     clause_start: int
-    dropped_mass: float | None
+    dropped_mass: None
+    """The value would give away a firm's probabilities, but the released client requires the field."""
     prompt_tokens: int
     cached_tokens: int
     seed: int
@@ -192,7 +193,6 @@ def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
 
 
 def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
-    skewed = session.settings.reconstruction is not Reconstruction.EXACT
     settings = msgspec.structs.asdict(session.settings)
     del settings["space_in_prompt"]  # `prompt` shows it
     return {
@@ -208,7 +208,7 @@ def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
         "matter": session.matter,
         "parent": session.parent,
         "clause_start": session.clause_start,
-        "dropped_mass": session.dropped / session.count if skewed and session.count else None,
+        "dropped_mass": None,
         "prompt_tokens": len(session.prompt),
         "cached_tokens": session.cached_tokens,
         **settings,
