@@ -29,6 +29,7 @@ def configure(node: str) -> None:
         render = [structlog.processors.format_exc_info, structlog.processors.LogfmtRenderer(key_order=first)]
     structlog.configure(
         processors=[
+            structlog.contextvars.merge_contextvars,  # A thread may be a node of its own.
             lambda _logger, _level, event: {"node": node, **event},
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),

@@ -47,6 +47,21 @@ def test_a_second_is_put_to_what_the_session_waits_for(has_begun, answering, mut
     assert (sums.sum(), sheet.take([row])[0].total_s) == (1, 0)
 
 
+@pytest.mark.parametrize(("answered", "phase"), [(0, 0), (4, 0), (5, 1), (8, 1), (9, 2)])
+def test_a_wait_for_a_token_is_counted_by_how_many_firms_have_answered(answered, phase):
+    rig = Rig([1] * 10)
+    sheet = Sheet(rig.engine, rig.roster.firms)
+    rig.engine.open("s", [1, 7], 0, Settings(seed=1, max_tokens=300), 0)
+    sheet.open("s", 0, Cause.QUEUE, 0)
+    for links in [range(10)] * 10 + [range(answered)] * 20:
+        rig.step()
+        for link in links:
+            rig.score(link)
+            rig.deliver(link)
+    sheet.sample(Moment(1, 0, Cause.ROUNDS, (), {}), np.zeros(10, np.bool_))
+    assert sheet.phases.tolist() == [at == phase for at in range(3)]
+
+
 async def test_a_loop_is_saturated_only_while_every_turn_has_work():
     async def work():
         while True:

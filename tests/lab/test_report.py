@@ -6,7 +6,8 @@ from enbanc.domain.masks import RULE, Mask, Masking, Terms
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played, Timing
-from enbanc.lab.bench.report import assemble, lines, summarize
+from enbanc.lab.bench.report import assemble, lines
+from enbanc.lab.bench.sessions import summarize
 from enbanc.lab.bench.verify import difference
 
 

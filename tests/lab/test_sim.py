@@ -5,7 +5,7 @@ import pytest
 
 from enbanc.decoding.codes import code_of
 from enbanc.lab.bench.load import Timing
-from enbanc.lab.bench.report import summarize
+from enbanc.lab.bench.sessions import summarize
 from enbanc.lab.bench.workloads import Request
 from enbanc.lab.conditions import Conditions, Drafter, Firm, reference
 from enbanc.lab.sim import run

@@ -120,6 +120,10 @@ def test_bench_reports_every_figure_and_fails_on_a_wrong_token(tmp_path: Path) -
     assert done.returncode == 0, done.stderr
     assert "not measured" not in done.stdout
     assert json.loads(report.read_text())["cpu_cores"].keys() >= {"gateway", "coordinator", "worker", "link"}
+    spent = json.loads(report.read_text())["time"]
+    assert 0 < spent["answered_ms"][0] <= spent["answered_ms"][1] <= spent["answered_ms"][2]
+    assert spent["servers"].keys() >= {"fixed", "scoring"} and spent["limit"] > 0
+    assert spent["slowest"]["causes"]["rounds"] > 0 and spent["links"]["ingress"] > 0
 
     with Cluster(home, reference(3)):
         for path in (home / "rosters").glob("*.json"):

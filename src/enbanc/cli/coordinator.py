@@ -1,6 +1,7 @@
 """`enbanc coordinator`."""
 
 import asyncio
+from collections.abc import Callable
 from pathlib import Path
 
 import structlog
@@ -10,7 +11,7 @@ from enbanc import log
 from enbanc.cli.node import configured, serve
 from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
-from enbanc.coordinator.engine import warm
+from enbanc.coordinator.engine import Engine, warm
 from enbanc.coordinator.node import Coordinator
 from enbanc.drafter.pace import Pace
 from enbanc.models.card import ModelError
@@ -24,6 +25,10 @@ app = typer.Typer()
 @configured(CoordinatorConfig)
 def coordinator(config: CoordinatorConfig) -> None:
     """Draft, collect the firms' scores, blend and commit."""
+    coordinate(config, Engine)
+
+
+def coordinate(config: CoordinatorConfig, new_engine: Callable[..., Engine]) -> None:
     if config.second_drafter and not config.drafter:
         raise ConfigError("second_drafter: it checks the guesses of `drafter`, so set that too")
     credentials = Credentials(config.identity, Role.COORDINATOR)
@@ -42,7 +47,9 @@ def coordinator(config: CoordinatorConfig) -> None:
         except StoreError as error:
             raise ConfigError(f"store: {error}") from None
         async with store:
-            await Coordinator(name, config, credentials, store, drafters, second_drafters).run(stop)
+            await Coordinator(name, config, credentials, store, drafters, second_drafters, new_engine).run(
+                stop
+            )
 
     serve(run, config.identity)
 

@@ -13,6 +13,7 @@ from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.lab.conditions import load_conditions
 from enbanc.lab.drafting import Drafting
 from enbanc.lab.home import Home
+from enbanc.lab.manifest import Hollow
 from enbanc.lab.spread import running_host
 from enbanc.lab.topology import default_coordinators
 from enbanc.lab.up import Options, running
@@ -63,6 +64,13 @@ def up(
     max_entries: Annotated[
         int, Option(min=1, max=2**31 - 1, help="Every firm's cap. Raise it only to compare a larger plain k.")
     ] = DEFAULT_MAX_ENTRIES,
+    hollow_servers: Annotated[
+        int, Option(min=0, max=256, metavar="N", help="Run N servers in each process, to fit many more.")
+    ] = 0,
+    hollow_coordinators: Annotated[
+        float,
+        Option(min=0, max=1e4, metavar="SPEED", help="Invent so many tokens/s a session, and ask no firm."),
+    ] = 0,
     host: Annotated[str | None, Option(help="Run only this host's share of `enbanc prepare`.")] = None,
     parent: Annotated[int | None, Option(hidden=True, help="Stop when this parent process ends.")] = None,
 ) -> None:
@@ -81,6 +89,7 @@ def up(
         drafting=Drafting(draft_tokens, drafter, second_drafter),
         max_entries=max_entries,
         restore=restore,
+        hollow=Hollow(hollow_servers, hollow_coordinators),
     )
     if host is not None and (conditions or options != Options()):
         raise typer.BadParameter("`enbanc prepare` has fixed the rest; give only --dir", param_hint="--host")

@@ -43,7 +43,7 @@ _PATH = "The path to the coordinators"
 def worker(read: Callable[[], WorkerConfig]) -> None:
     """Serve a firm's model to the consortium's coordinators."""
     settings, restart = read(), _restarter(sys.orig_argv[1:])
-    holdings, _ = _load(settings)  # It tries the others again, and logs why they fail.
+    holdings, _ = load_holdings(settings)  # It tries the others again, and logs why they fail.
     _serve(settings, holdings, read, restart)
 
 
@@ -75,7 +75,7 @@ def join(
         address.split(coordinators[0])[0]
     )  # A service would lack HTTPS_PROXY.
     settings = msgspec.structs.replace(settings, coordinators=coordinators, proxy=proxy)
-    holdings, failures = _load(settings)
+    holdings, failures = load_holdings(settings)
     failures += [offer.unportable for offer in holdings.offers if offer.unportable and not earlier]
     if failures:
         raise ConfigError(f"models: {failures[0]}")
@@ -141,9 +141,16 @@ def _report(subject: Path | str, findings: Iterable[Finding]) -> bool:
     return passed
 
 
-def _load(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
+def load_holdings(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
     limits = Limits(settings.open_tokens, settings.cache_tokens, settings.cache_mib << 20)
     return Holdings.load(settings.models, len(set(settings.coordinators)), limits)
+
+
+def build_worker(settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig]) -> Worker:
+    credentials = Credentials(settings.identity, Role.FIRM)
+    if (certified := credentials.identity.name) != settings.firm:
+        raise ConfigError(f'firm: the certificate in {settings.identity} is for "{certified}"; use that name')
+    return Worker(settings, credentials, holdings, lambda: read().models)
 
 
 def _serve(
@@ -153,10 +160,7 @@ def _serve(
     restart: Callable[[], object],
 ) -> None:
     log.configure(f"{settings.firm}/{settings.server}")
-    credentials = Credentials(settings.identity, Role.FIRM)
-    if (certified := credentials.identity.name) != settings.firm:
-        raise ConfigError(f'firm: the certificate in {settings.identity} is for "{certified}"; use that name')
-    server = Worker(settings, credentials, holdings, lambda: read().models)
+    server = build_worker(settings, holdings, read)
 
     async def run(stop: asyncio.Event) -> None:
         heed_signals(stop)

@@ -38,6 +38,7 @@ class Intake:
         links: Links,
         sessions: OwnedSessions,
         on_work: Callable[[], None],
+        new_engine: Callable[..., Engine] = Engine,
     ) -> None:
         self.drained: set[str] = set()
         """The rosters on which no session waits or can start. An audit may still hold a panel for one."""
@@ -49,7 +50,7 @@ class Intake:
         """The newest for each tokenizer, newest first."""
         self._links = links
         self._sessions = sessions
-        self._on_work = on_work
+        self._on_work, self._new_engine = on_work, new_engine
         self._wanted: dict[str, None] = {}
         self._damaged: set[str] = set()
         """The sessions whose records cannot be used, and that have yet to be failed in the store."""
@@ -179,7 +180,9 @@ class Intake:
         drafter = self._drafter_for(roster.id, tokenizer)
         _log.info("roster in use", roster=roster.id, firms=len(roster.members))
         draft_tokens, policy = self._config.draft_tokens, self._config.policy
-        engine = Engine(roster, drafter, draft_tokens=draft_tokens, policy=policy, pieces=tokenizer.pieces)
+        engine = self._new_engine(
+            roster, drafter, draft_tokens=draft_tokens, policy=policy, pieces=tokenizer.pieces
+        )
         panel = Panel(roster, tokenizer, engine, time.monotonic())
         self._offer_second_drafter(panel)
         return panel

@@ -6,7 +6,7 @@ import gc
 import socket
 import time
 from collections import ChainMap, Counter
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, NoReturn
 
 import structlog
@@ -17,6 +17,7 @@ from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audit.audits import Audits
 from enbanc.coordinator.audit.evaluations import Evaluations
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
+from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms import vetting
 from enbanc.coordinator.firms.bulletin import Bulletin
 from enbanc.coordinator.firms.door import Door
@@ -55,6 +56,7 @@ class Coordinator:
         store: Store,
         drafters: DrafterFolder | None,
         second_drafters: DrafterFolder | None = None,
+        new_engine: Callable[..., Engine] = Engine,
     ) -> None:
         self._name = name
         self._config = config
@@ -75,7 +77,7 @@ class Coordinator:
         links.on_distrust = sessions.distrust
         self._audits = Audits(store, links, self._work.set)
         self._evaluations = Evaluations(links)
-        self._intake = Intake(name, config, store, links, sessions, self._work.set)
+        self._intake = Intake(name, config, store, links, sessions, self._work.set, new_engine)
         self._caching = Caching(store, links, sessions.sharing)
         self._timekeeper = keeper.Timekeeper(
             store, links, self._audience, sessions, drafters, second_drafters
@@ -277,6 +279,7 @@ class Coordinator:
         silent = {roster: firms for roster, (_, firms) in calls.items()}
         counters = Counter(self._sessions.counters)
         counters.update(self._links.counters())
+        counters.update(self._timekeeper.counters)
         spending = sum((panel.engine.fairness.spending(now) for panel in panels.values()), Counter[int]())
         return Status(
             coordinator=self._name,

@@ -18,6 +18,20 @@ class Process(msgspec.Struct, frozen=True, kw_only=True):
     log: str
 
 
+class Hollow(msgspec.Struct, frozen=True):
+    """Which nodes are hollow. A figure that rests on any must say so."""
+
+    servers: int = 0
+    """So many share each process."""
+    speed: float = 0
+    """The tokens a second that coordinators invent for each session, in place of asking the firms."""
+
+    def __str__(self) -> str:
+        """Empty if all are real."""
+        servers = [f"hollow servers, {self.servers} a process"] * bool(self.servers)
+        return "; ".join(servers + [f"hollow coordinators at {self.speed:g} tokens/s"] * bool(self.speed))
+
+
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     url: str
     urls: list[str] = []
@@ -28,6 +42,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     supervisor: int | None = None
     links: str | None = None
     """The address of the link emulator's controls."""
+    hollow: Hollow = Hollow()
 
     def process(self, name: str) -> Process:
         return {process.name: process for process in self.processes}[name]
@@ -38,6 +53,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
 def manifest_path(directory: Path) -> Path:
     return directory / "cluster.json"
+
+
+def settings_path(directory: Path, node: str) -> Path:
+    """The file is outside the node's folder, so that wiping the folder loses only what a disk would."""
+    return directory / "config" / f"{node.replace('/', '-')}.toml"
 
 
 def read_manifest(directory: Path) -> Manifest:

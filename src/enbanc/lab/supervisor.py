@@ -33,6 +33,8 @@ class Node:
     data_dir: Path
     log: Path
     firm: int | None = None
+    hosted: Sequence["Node"] = ()
+    """The nodes that it runs, if it is none itself."""
 
 
 @dataclass
@@ -100,18 +102,20 @@ class Supervisor:
     def processes(self) -> list[Process]:
         return [
             Process(
-                role=child.node.role,
-                name=child.node.name,
-                firm=child.node.firm,
+                role=node.role,
+                name=node.name,
+                firm=node.firm,
                 pid=child.process.pid,
-                data_dir=str(child.node.data_dir),
+                data_dir=str(node.data_dir),
                 log=str(child.node.log),
             )
             for child in self._children
+            for node in child.node.hosted or [child.node]
         ]
 
     def _spawn(self, node: Node) -> subprocess.Popen[bytes]:
-        node.data_dir.mkdir(parents=True, exist_ok=True)
+        for each in node, *node.hosted:
+            each.data_dir.mkdir(parents=True, exist_ok=True)
         node.log.parent.mkdir(parents=True, exist_ok=True)
         with node.log.open("ab") as log:
             return subprocess.Popen(

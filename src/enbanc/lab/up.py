@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import os
-import re
 import sys
 import time
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,11 +18,12 @@ from enbanc.domain.roster import Roster
 from enbanc.lab.cluster import ClusterError, fetch
 from enbanc.lab.conditions import Conditions
 from enbanc.lab.drafting import Drafting, choose, put_back_own
+from enbanc.lab.hollow.nodes import hollowed, keep_apart
 from enbanc.lab.home import Home, Progress
 from enbanc.lab.keeper import Keeper, check_database
 from enbanc.lab.layout import PORTS, Address, Layout
 from enbanc.lab.links.emulator import HOST, LinksConfig, Route
-from enbanc.lab.manifest import Manifest, manifest_path, write_json
+from enbanc.lab.manifest import Hollow, Manifest, manifest_path, write_json
 from enbanc.lab.ports import Ports
 from enbanc.lab.supervisor import Node, Supervisor
 from enbanc.lab.topology import default_coordinators, node_names, of_role, role_of
@@ -40,7 +39,6 @@ from enbanc.wire.identity.authority import archive_key
 
 _PATIENCE_S = 20.0
 _FOUNDING_S = 120.0
-_SERVER_UP = re.compile(r'^enbanc_server_up\{.*firm="(.*)",server="(\d+)"\} 1', re.MULTILINE)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -61,6 +59,7 @@ class Options:
     max_entries: int = DEFAULT_MAX_ENTRIES
     restore: str | None = None
     """The off-site archive with which to fill the empty store first."""
+    hollow: Hollow = field(default_factory=Hollow)
 
 
 @dataclass
@@ -105,7 +104,10 @@ def running(
             raise ClusterError(f"first copy the lost cluster's folder `authority` into {home.root}")
         conditions = home.settle_firms(conditions, len(options.models) or None)
         if is_postgres(address := options.store or home.identity().store or ""):
+            if options.hollow.speed:
+                raise ClusterError("hollow coordinators invent text, so they take no store's address")
             check_database(home, address)
+        keep_apart(home, options.hollow)
         names = node_names(
             conditions.servers(options.servers_per_firm),
             coordinators=options.coordinators,
@@ -133,8 +135,11 @@ def running(
             keeper = stack.enter_context(Keeper(home, layout.store("gateway-0"), roster))
             supervisor.wait_for(keeper.seeded.done)
             keeper.seeded.result()
-        supervisor.start(layout.nodes(name for name in names if name not in stores))
+        supervisor.start(
+            hollowed(home, layout.nodes(name for name in names if name not in stores), options.hollow)
+        )
         manifest = home.manifest(layout.urls, f"http://{HOST}:{links.control_port}")
+        manifest = msgspec.structs.replace(manifest, hollow=options.hollow)
         _wait_until_serving(supervisor, home, manifest, names)
         cluster = Running(supervisor, manifest, manifest_path(home.root))
         stack.callback(cluster.path.unlink, missing_ok=True)
@@ -202,10 +207,9 @@ def _wait_until_serving(supervisor: Supervisor, home: Home, manifest: Manifest, 
                 )
             return done
         if awaited and time.monotonic() > tell_at:
-            refusals = _refusals(manifest)
-            if refusals.keys() >= set(awaited):  # Only an admin can mend that, and she needs the cluster.
-                for name in awaited:
-                    print(f"{name} is refused: {refusals[name]}. See `enbanc rosters`", file=sys.stderr)
+            if all(awaited.values()):  # Only an admin can mend that, and she needs the cluster.
+                for name, refusal in awaited.items():
+                    print(f"{name} is refused: {refusal}. See `enbanc rosters`", file=sys.stderr)
                 return True
             print(f"Waiting for {', '.join(awaited)}. The logs are in {home.root / 'logs'}", file=sys.stderr)
             tell_at = time.monotonic() + _PATIENCE_S
@@ -214,35 +218,27 @@ def _wait_until_serving(supervisor: Supervisor, home: Home, manifest: Manifest, 
     supervisor.wait_for(serving)
 
 
-def _refusals(manifest: Manifest) -> dict[str, str]:
-    """Why the coordinators turn away each server that they do."""
-    try:
-        report = msgspec.json.decode(
-            fetch(f"{manifest.url}/v1/admin/status", manifest.admin_key), type=Report
-        )
-    except OSError:
-        return {}
-    return {
-        f"{firm.name}/{server.number}": server.detail
-        for firm in report.firms
-        for server in firm.servers
-        if server.state == "refused" and server.detail
-    }
+def _awaited(roster: Roster, manifest: Manifest, names: Sequence[str]) -> dict[str, str]:
+    """What does not serve yet, and why it is refused, if it is.
 
-
-def _awaited(roster: Roster, manifest: Manifest, names: Sequence[str]) -> list[str]:
-    """What does not serve yet. An admin may have removed one of our firms, or added another's."""
+    An admin may have removed one of our firms, or added another's.
+    """
     coordinators = len(of_role("coordinator", names))
     ours = {name: name.partition("/")[0] for name in of_role("worker", names)}
     try:
         able = [msgspec.json.decode(fetch(f"{url}/health"))["coordinators"] for url in manifest.urls]
-        metrics = fetch(f"{manifest.url}/metrics", manifest.admin_key).decode()
+        status = fetch(f"{manifest.url}/v1/admin/status", manifest.admin_key)
     except OSError as error:
         if isinstance(error, HTTPError) and error.code == 401:
             raise _Revoked(min(able) >= coordinators) from None
-        return ["the gateways"]
-    links = Counter(f"{firm}/{server}" for firm, server in _SERVER_UP.findall(metrics))
-    awaited = [name for name, firm in ours.items() if firm in roster.firms and links[name] < coordinators]
+        return {"the gateways": ""}
+    awaited = {name: "" for name, firm in ours.items() if firm in roster.firms}
+    for firm in msgspec.json.decode(status, type=Report).firms:
+        for server in firm.servers:
+            if server.coordinators >= coordinators:
+                awaited.pop(f"{firm.name}/{server.number}", None)
+            elif server.state == "refused" and (name := f"{firm.name}/{server.number}") in awaited:
+                awaited[name] = server.detail
     if not awaited and set(roster.firms) <= set(ours.values()) and min(able) < coordinators:
-        return ["the coordinators"]
+        return {"the coordinators": ""}
     return awaited

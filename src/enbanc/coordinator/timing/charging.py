@@ -9,12 +9,22 @@ from enbanc.jit import lean_kernel
 
 CAUSES = len(Cause)
 """The firms' columns follow theirs."""
+PHASES = ("until_half_ms", "until_most_ms", "until_all_ms")
+"""Counters of sessions' waits for a token: until half of the firms have answered, then 90%, then all."""
 _READING, _COORDINATOR = int(Cause.READING), int(Cause.COORDINATOR)
 
 
 @lean_kernel
 def charge(
-    spent: F64, counted_at: F64, surveyed: I64, owed: Flags, mute: Flags, now: float, late_s: float, sums: F64
+    spent: F64,
+    counted_at: F64,
+    surveyed: I64,
+    owed: Flags,
+    mute: Flags,
+    now: float,
+    late_s: float,
+    sums: F64,
+    phases: F64,
 ) -> None:
     """`owed` has a row for each surveyed session that has a slot.
 
@@ -30,6 +40,8 @@ def charge(
         for firm in range(firms):
             owing, unheard = owing + owed[seated, firm], unheard + (owed[seated, firm] and mute[firm])
         awaited = unheard if unheard else owing * (2 * owing <= firms and column != _READING)
+        if owing and column != _READING:
+            phases[(2 * owing <= firms) + (10 * owing <= firms)] += rest_s
         for firm in range(firms if awaited else 0):
             if owed[seated, firm] and (mute[firm] or not unheard):
                 spent[row, CAUSES + firm] += rest_s / awaited
@@ -42,4 +54,14 @@ def charge(
 
 def warm() -> None:
     owed, mute = np.zeros((0, 0), np.bool_), np.zeros(0, np.bool_)
-    charge(np.zeros((0, 0)), np.zeros(0), np.zeros((0, 3), np.int64), owed, mute, 0.0, 0.0, np.zeros(0))
+    charge(
+        np.zeros((0, 0)),
+        np.zeros(0),
+        np.zeros((0, 3), np.int64),
+        owed,
+        mute,
+        0.0,
+        0.0,
+        np.zeros(0),
+        np.zeros(0),
+    )

@@ -13,7 +13,7 @@ from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.firms.links import Links
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.sessions import OwnedSessions
-from enbanc.coordinator.timing.charging import CAUSES
+from enbanc.coordinator.timing.charging import CAUSES, PHASES
 from enbanc.coordinator.timing.sheet import Moment
 from enbanc.decoding.arrays import Flags
 from enbanc.domain.timing import Cause
@@ -45,6 +45,7 @@ class Timekeeper:
         second_drafters: DrafterFolder | None,
     ) -> None:
         self.spent = Spent()
+        self.counters = dict.fromkeys(PHASES, 0)
         self.writing: tuple[float, list[Append]] | None = None
         """The commit that is under way, and since when."""
         self._store, self._links, self._audience, self._sessions = store, links, audience, sessions
@@ -102,6 +103,8 @@ class Timekeeper:
                     sums = sheet.sample(moment, _mute_firms(panel, since)).tolist()
                     _add(spent.causes, zip(_NAMES, sums, strict=False))
                     _add(spent.firms, zip(panel.firms, sums[CAUSES:], strict=True))
+                    for phase, seconds in zip(PHASES, sheet.phases.tolist(), strict=True):
+                        self.counters[phase] += round(1000 * seconds)
 
     def _mute_s(self, heard_at: float, now: float) -> float:
         """What the earlier samples have not counted of a silence."""

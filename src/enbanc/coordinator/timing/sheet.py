@@ -7,7 +7,7 @@ import numpy as np
 
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.placement.states import State
-from enbanc.coordinator.timing.charging import CAUSES, charge
+from enbanc.coordinator.timing.charging import CAUSES, PHASES, charge
 from enbanc.decoding.arrays import F64, Flags
 from enbanc.domain.timing import MOST_FIRMS, Cause, Timing
 from enbanc.forest.arena import grown
@@ -39,6 +39,8 @@ class Sheet:
     def __init__(self, engine: Engine, firms: list[str]) -> None:
         self.rows: dict[str, int] = {}
         """Of the sessions that are being timed."""
+        self.phases: F64 = np.zeros(len(PHASES))
+        """The seconds of each in the latest sample."""
         self._engine, self._firms = engine, firms
         self._spent: F64 = np.zeros((0, CAUSES + len(firms)))
         self._counted_at: F64 = np.zeros(0)
@@ -78,8 +80,17 @@ class Sheet:
         """Put each session's time since the last sample to what it waits for now. Returns the sums."""
         surveyed, sums = np.array(self._survey(moment)).reshape(-1, 3), np.zeros(self._spent.shape[1])
         owed = self._engine.owed(surveyed[surveyed[:, 2] != NONE, 2])
+        self.phases[:] = 0
         charge(
-            self._spent, self._counted_at, surveyed, owed, mute, float(moment.now), float(moment.late_s), sums
+            self._spent,
+            self._counted_at,
+            surveyed,
+            owed,
+            mute,
+            float(moment.now),
+            float(moment.late_s),
+            sums,
+            self.phases,
         )
         return sums
 

@@ -86,7 +86,7 @@ class BatchLoad:
         """Call it once closed. `compare` may stop the cluster."""
         assert self._batch
         done, errors = map(self._results, (self._batch.output_file_id, self._batch.error_file_id))
-        chosen = random.Random(seed).sample(done, min(sample or len(done), len(done)))
+        chosen = random.Random(seed).sample(done, len(done) if sample is None else min(sample, len(done)))
         return BatchReport(
             requests=len(self._bodies),
             completed=len(done),

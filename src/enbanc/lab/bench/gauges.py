@@ -1,5 +1,6 @@
 """What the cluster itself uses during the window: bytes on the links, counters, CPU and memory."""
 
+import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
@@ -10,11 +11,18 @@ import psutil
 from prometheus_client import Metric
 from prometheus_client.parser import text_string_to_metric_families
 
+from enbanc.config import WorkerConfig, load
+from enbanc.errors import Explained
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.cluster import Cluster, fetch
+from enbanc.lab.manifest import settings_path
+from enbanc.worker.status.local import ask_locally
 
 _EVERY_S = 5.0
 _POLL_S = 0.02
+_ASKED_AT_ONCE = 200
+_STATES = {"user": "busy", "nice": "busy", "system": "busy", "irq": "busy", "softirq": "busy", "idle": "idle"}
+_STATES |= {"iowait": "awaiting_disk", "steal": "taken_by_host"}
 _Series = tuple[str, object]
 
 
@@ -39,10 +47,13 @@ def watch(cluster: Cluster, timing: Timing, over: Callable[[], bool]) -> Usage:
         now = time.monotonic() - origin
         counters = _cluster_counters(cluster)
         usage.memory.append({"at_s": round(now, 1), **_read_processes(cluster, counters)})
+        for state, seconds in psutil.cpu_times()._asdict().items():
+            if state in _STATES:
+                counters[f"machine_{_STATES[state]}", state] = seconds
         return now, counters
 
     began, seen = read_at(opens)
-    now = began
+    now, activities = began, asyncio.run(_activities(cluster))
     while now < closes and (now == began or not over()):
         now, counters = read_at(min(now + _EVERY_S, closes))
         for series, value in counters.items():
@@ -50,12 +61,28 @@ def watch(cluster: Cluster, timing: Timing, over: Callable[[], bool]) -> Usage:
             usage.totals[series[0]] += value - before if value >= before else value
         seen |= counters
     usage.seconds = now - began
+    for series, seconds in asyncio.run(_activities(cluster)).items():
+        usage.totals[series[0]] += seconds - activities[series] if series in activities else 0
     return usage
 
 
 def read_metrics(cluster: Cluster) -> Iterable[Metric]:
     manifest = cluster.manifest
     return text_string_to_metric_families(fetch(f"{manifest.url}/metrics", manifest.admin_key).decode())
+
+
+async def _activities(cluster: Cluster) -> dict[_Series, float]:
+    """Where the time of this machine's servers has gone, by process. One that does not answer is left out."""
+    turns, found = asyncio.Semaphore(_ASKED_AT_ONCE), dict[_Series, float]()
+
+    async def ask(name: str, pid: int) -> None:
+        async with turns:
+            with contextlib.suppress(Explained):
+                snapshot = await ask_locally(load(WorkerConfig, settings_path(cluster.directory, name)))
+                found.update({(f"activity_{each}", (name, pid)): s for each, s in snapshot.total_s.items()})
+
+    await asyncio.gather(*(ask(process.name, process.pid) for process in cluster.manifest.role("worker")))
+    return found
 
 
 def _cluster_counters(cluster: Cluster) -> dict[_Series, float]:

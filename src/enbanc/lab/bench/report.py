@@ -7,40 +7,16 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from enbanc.lab.bench import overload, prefill
+from enbanc.lab.bench import breakdown, overload, prefill
 from enbanc.lab.bench.batch import BatchReport
 from enbanc.lab.bench.batch import lines as batch_lines
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.load import Played
+from enbanc.lab.bench.sessions import SessionResult, summarize
 
 _PAUSES = 5
 _LENGTHS = {"under 200": 200, "200-499": 500, "500-999": 1000, "1000 or more": float("inf")}
-
-
-class SessionResult(msgspec.Struct, frozen=True, kw_only=True):
-    """One counted session. Times are in seconds, and `submitted` is since the load began."""
-
-    id: str | None
-    lane: int
-    user: str
-    outcome: str
-    detail: str
-    submitted: float
-    prompt_length: int
-    """In characters, or in tokens if it was given as tokens."""
-    length: int
-    """The output tokens that it wrote or, if it did not finish, asked for."""
-    tokens: int
-    speed: float
-    first_token: float
-    """Endless, which JSON shows as null, if it was refused or failed before it had a token."""
-    longest_pause: float
-    paused_at: float
-    """When that pause began, since the load did."""
-    reconnects: int
-    marks: list[float]
-    """The time from submitting to each hundredth token."""
 
 
 class Speeds(msgspec.Struct, frozen=True):
@@ -69,6 +45,7 @@ class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     first_token_s: Spread
     longest_pause_s: Spread
     bytes_per_token: float | None
+    bytes_down_per_token: float | None
     scored_per_firm_per_token: float | None
     read_per_firm_per_token: float | None
     taken_per_firm_per_token: float | None
@@ -88,34 +65,9 @@ class BenchReport(msgspec.Struct, frozen=True, kw_only=True):
     sessions: list[SessionResult]
     curve: overload.Curve | None = None
     reading: prefill.Prefill | None = None
+    time: breakdown.Breakdown | None = None
     batch: BatchReport | None = None
     """Its tokens count in the costs for each token, and in none of the speeds above."""
-
-
-def summarize(record: Attempt) -> SessionResult:
-    """A session that was refused or failed has speed 0. An unfinished one has its speed so far."""
-    assert record.ended is not None
-    finished = record.outcome == "finished"
-    last = record.ended if record.last is None else record.last
-    until = last if finished else record.ended
-    served = finished or record.outcome == "unfinished"
-    return SessionResult(
-        id=record.id,
-        lane=record.lane,
-        user=record.user,
-        outcome=record.outcome,
-        detail=record.detail,
-        submitted=record.submitted,
-        prompt_length=len(record.body["prompt"]),
-        length=record.counted if finished else record.stop_at or record.body.get("max_tokens", 0),
-        tokens=record.counted,
-        speed=record.counted / (until - record.submitted) if served else 0,
-        first_token=record.first_token_s,
-        longest_pause=max(record.longest_pause, until - last),
-        paused_at=record.paused_at if record.longest_pause > until - last else last,
-        reconnects=record.reconnects,
-        marks=[round(mark - record.submitted, 3) for mark in record.marks],
-    )
 
 
 def assemble(
@@ -147,6 +99,7 @@ def assemble(
         first_token_s=_spread([session.first_token for session in sessions]),
         longest_pause_s=_spread([session.longest_pause for session in sessions]),
         bytes_per_token=_ratio(totals.get("link_up", totals.get("server_bytes_in")), tokens),
+        bytes_down_per_token=_ratio(totals.get("link_down"), tokens),
         scored_per_firm_per_token=_ratio(totals.get("server_scored"), tokens * firms),
         read_per_firm_per_token=_ratio(totals.get("server_read"), tokens * firms),
         taken_per_firm_per_token=_ratio(totals.get("server_taken"), tokens * firms),
@@ -187,6 +140,7 @@ def lines(report: BenchReport) -> Iterator[str]:
     yield f"total: {shown(report.total_tokens_s, ',.0f')} tokens/s"
     yield from waits(report)
     yield f"bytes into the coordinators per token: {shown(report.bytes_per_token, ',.0f')}"
+    yield f"bytes to the firms per token: {shown(report.bytes_down_per_token, ',.0f')}"
     yield f"tokens scored per firm per token: {shown(report.scored_per_firm_per_token, '.2f')}"
     yield f"tokens read per firm per token: {shown(report.read_per_firm_per_token, '.2f')}"
     if report.taken_per_firm_per_token:
@@ -200,10 +154,13 @@ def lines(report: BenchReport) -> Iterator[str]:
     yield f"sessions moved: {sum(report.moved.values()):,}" + (f" ({reasons})" if reasons else "")
     cores = {**report.cpu_cores, "busiest load generator": report.load_generator_cores}
     yield "CPU cores: " + ", ".join(f"{role} {used:.2f}" for role, used in cores.items())
+    yield from breakdown.lines(report.time) if report.time else ()
     yield from overload.lines(report.curve) if report.curve else ()
     yield from batch_lines(report.batch) if report.batch else ()
     yield from (f"WRONG: {line}" for line in report.wrong[:20])
     yield f"compared with the reference: {report.compared} sessions, {len(report.wrong)} wrong"
+    if hollow := report.setup.get("hollow"):
+        yield f"NOT A REAL CLUSTER: {hollow}"
     yield f"median: {report.median:.2f} tokens/s"
     yield f"slowest 1%: {report.slowest_1pct:.2f} tokens/s"
 

@@ -21,12 +21,13 @@ from enbanc.client import Client
 from enbanc.config import DEFAULT_MAX_ENTRIES
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.tokenizer import Tokenizer
-from enbanc.lab.bench import batch, builtin, gauges, heavy, overload, prefill, verify
+from enbanc.lab.bench import batch, breakdown, builtin, gauges, heavy, overload, prefill, verify
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Load, Timing, await_masking, enrol, play
 from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import BenchReport, assemble
 from enbanc.lab.bench.rush import Arrivals
+from enbanc.lab.bench.sessions import summarize
 from enbanc.lab.bench.workday import Workday
 from enbanc.lab.bench.workloads import Precedents, Recorded, Workload, WorkloadError
 from enbanc.lab.cluster import Cluster, fetch
@@ -84,11 +85,15 @@ def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
                 stack.enter_context(published(cluster, workload.templates, tokenizer, say))
             bulk = stack.enter_context(_batch(plan, cluster, plan.batch, say)) if plan.batch else None
             played, usage = play(load, partial(_watch, plan, cluster, bulk))
-        beside = bulk.report(plan.seed, plan.sample, partial(_compare, cluster, say)) if bulk else None
+        conditions, sample = cluster.conditions if own else plan.conditions, _sample(plan, cluster)
+        spent = breakdown.measure(
+            cluster, conditions, workload.lanes, list(map(summarize, played.records)), usage
+        )
+        beside = bulk.report(plan.seed, sample, partial(_compare, cluster, say)) if bulk else None
         if not played.records:
             raise WorkloadError("no session was alive in the window")
         written = [record for record in played.records if record.tokens]
-        size = len(written) if plan.sample is None else min(plan.sample, len(written))
+        size = len(written) if sample is None else min(sample, len(written))
         wrong = _compare(cluster, say, random.Random(plan.seed).sample(written, size))
         roster = home.current_roster()
     setup = {
@@ -101,15 +106,16 @@ def run(plan: Plan, say: Callable[[str], None]) -> BenchReport:
         "overrides": plan.overrides,
         "options": cluster.options if own else None,
         "conditions": cluster.conditions if own else None,
+        "hollow": str(manifest.hollow),
         "killed": plan.kill,
         "killed_at_s": plan.kill and plan.kill_at_s,
         "machine": f"{platform.platform()}, {os.cpu_count()} cores",
     }
     report = assemble(setup, len(roster.members), played, usage, size, wrong, beside)
-    conditions = cluster.conditions if own else plan.conditions
     read = usage.totals["server_read"] / len(roster.members)
     return replace(
         report,
+        time=spent,
         curve=overload.curve(plan.workload, capacity, played.records) if capacity else None,
         reading=prefill.measure(played.records, plan.timing.window, read, conditions),
     )
@@ -120,7 +126,7 @@ def run_batch(plan: Plan, say: Callable[[str], None]) -> tuple[batch.BatchReport
         _check_victims(plan, cluster)
         with _batch(plan, cluster, plan.batch or batch.REQUESTS, say) as bulk:
             usage = _watch(plan, cluster, bulk, lambda: bulk.ended)
-        return bulk.report(plan.seed, plan.sample, partial(_compare, cluster, say)), usage
+        return bulk.report(plan.seed, _sample(plan, cluster), partial(_compare, cluster, say)), usage
 
 
 def _batch(
@@ -132,6 +138,11 @@ def _batch(
     key = asyncio.run(enrol(manifest.url, manifest.admin_key, [batch.USER]))[batch.USER]
     bodies = batch.draw(plan.seed, precedents, count, plan.overrides)
     return contextlib.closing(batch.BatchLoad(Client(manifest.urls or manifest.url, key), bodies))
+
+
+def _sample(plan: Plan, cluster: Cluster) -> int | None:
+    """Invented tokens have no reference."""
+    return 0 if cluster.manifest.hollow.speed else plan.sample
 
 
 def _compare(cluster: Cluster, say: Callable[[str], None], records: Sequence[Attempt]) -> list[str]:
