@@ -53,7 +53,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [bad-runs](bad-runs.md) | A server's costs are fitted so that no stall misleads it for long; even placement gains little | Yes |
 | [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
 | [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
-| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes, and it grows by [capabilities](../docs/protocol.md#capabilities) |
+| [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes. New servers now [wait beside the old](../docs/protocol.md#versions) |
 
 ### The prefix cache and long prompts
 

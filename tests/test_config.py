@@ -44,9 +44,12 @@ def test_a_relative_store_is_relative_to_the_file(
     (elsewhere := tmp_path / "elsewhere").mkdir()
     monkeypatch.chdir(elsewhere)
     assert load(GatewayConfig, file).store == f"{scheme}{tmp_path}/store.db"
-    (elsewhere / "store.db").touch()  # where earlier releases put it
-    with pytest.raises(ConfigError, match="give the whole path"):
-        load(GatewayConfig, file)
+
+
+def test_a_worker_that_turned_capabilities_off_is_told_what_to_write(tmp_path: Path) -> None:
+    (file := tmp_path / "worker.toml").write_text(f'{GOOD}\nwithout = ["discovery"]', encoding="utf-8")
+    with pytest.raises(ConfigError, match=r"Remove that line, .* write discover = false"):
+        load(WorkerConfig, file)
 
 
 def test_a_tilde_that_names_no_user_is_only_a_folder_that_is_missing(tmp_path: Path) -> None:

@@ -16,7 +16,6 @@ from msgspec import Meta
 from enbanc.domain.evaluation import Stance
 from enbanc.errors import ConfigError as ConfigError
 from enbanc.wire import address
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.proxies import proxy_for
 
 
@@ -164,9 +163,7 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     ] = None
     """With it, the firm's own Prometheus can chart this server. It is off because anyone who reaches the port
     sees the server's load. Set it on a network that only the firm's staff reach. See journal/metrics.md."""
-    without: Annotated[
-        list[Capability], _help(f"A list of the capabilities to turn off: {', '.join(Capability)}.")
-    ] = []
+    discover: Annotated[bool, _help("Whether to dial coordinators that others name: true or false.")] = True
     pass_ms: Annotated[float, _help("Injected: the milliseconds that every pass takes.", ge=0)] = 0.0
     position_us: Annotated[float, _help("Injected: the microseconds that each token adds.", ge=0)] = 0.0
     context_ns: Annotated[float, _help("Injected: nanoseconds for each token held by a pass.", ge=0)] = 0.0
@@ -204,6 +201,9 @@ def load(kind: type[_Config], file: Path | None, flags: Mapping[str, Any] | None
     values = {}
     if file is not None:
         for key, value in read_toml(file).items():
+            if kind is WorkerConfig and key == "without":
+                fix = 'Remove that line, and if it had "discovery", write discover = false'
+                raise ConfigError(f"{file}: without is no longer a setting. {fix}")
             if key not in keys:
                 close = difflib.get_close_matches(key, keys, n=1)
                 fix = f"did you mean {close[0]}?" if close else f"the keys are {', '.join(keys)}"
@@ -274,8 +274,4 @@ def store_file(store: str, base: Path = Path()) -> str:
 
 
 def _settle_path(path: str, base: Path) -> str:
-    """Earlier releases took it from the working folder."""
-    settled = base / os.path.expanduser(path)
-    if os.path.exists(path) and not (os.path.exists(settled) and os.path.samefile(path, settled)):
-        raise ValueError(f"this means {settled}, but there is a {os.path.abspath(path)}; give the whole path")
-    return str(settled)
+    return str(base / os.path.expanduser(path))

@@ -22,11 +22,11 @@ from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.dialling import connect
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import Credentials, Role
-from enbanc.wire.link import Hello, Offer, ToWorker
+from enbanc.wire.link import Hello, Offer, ToWorker, Welcome
 
 TOKENIZER = standin_tokenizer()
 OFFER = Offer("model-a", TOKENIZER.vocabulary, 4096, "probe")
-HELLO = Hello("a", 0, [OFFER], 1 << 20, True)
+HELLO = Hello("a", 0, [OFFER], 1 << 20, True, "1.0", 1)
 
 
 class Server(Channel[ToWorker]):
@@ -39,9 +39,12 @@ class Server(Channel[ToWorker]):
         )
         self.frames.max_payload = 1 << 20
         self.got: asyncio.Queue[ToWorker] = asyncio.Queue()
-        self.on_message = self.got.put_nowait
         self.on_open = lambda: self.send(first)
         self.running: asyncio.Task[str] | None = None
+
+    def on_message(self, message: ToWorker) -> None:
+        if not isinstance(message, Welcome):
+            self.got.put_nowait(message)
 
     def on_payload(self, lane: int, payload: bytes) -> None:
         pass

@@ -11,7 +11,6 @@ from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.domain.settings import Settings
 from enbanc.models.probe import probe
 from enbanc.store.tables.standing import ServerId, Standings
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.hearing import Summons
 from enbanc.wire.link import Hello, Offer
 from enbanc.worker.testimony import give_testimony
@@ -43,10 +42,9 @@ async def unseated(court, serving, heard=None):
             if isinstance(message, Summons):
                 links.on_testimony(name, give_testimony((heard or serving)[name.number], message))
 
-        hello = Hello(*name, [offer], 1000, True)
+        hello = Hello(*name, [offer], 1000, True, "1.0", 1)
         links.servers[name] = SimpleNamespace(
             hello=hello,
-            capabilities=set(Capability),
             tell_doubts=lambda _: None,
             send=send,
             review=lambda: None,

@@ -34,8 +34,8 @@ class Long(MadeUp):
 class Thin(Rig):
     """Link 0 carries `BYTES_A_STEP` towards its server, first come, first served."""
 
-    def __init__(self, parts=True):
-        self.parts, self.carried, self.longest_queue, self.most_text = parts, 0, 0, 0
+    def __init__(self):
+        self.carried, self.longest_queue, self.most_text = 0, 0, 0
         super().__init__((1, 1), models=[Long(0), Long(1)])
         self.requests = {}
 
@@ -43,7 +43,7 @@ class Thin(Rig):
         super().connect(link)
         if link == 0:
             self.wire, self.credit, self.window = deque(), 0, Window(500, 2000, 1 << 20, STEP_S)
-            self.carrier = Carrier(self.window, 1, self.put if self.parts else None)
+            self.carrier = Carrier(self.window, 1, self.put)
             self.engine.attach(0, 0, 0, max_entries=1000, audits=True, carrier=self.carrier)
             self.ping()
 
@@ -101,11 +101,8 @@ class Thin(Rig):
         assert self.written == {name: self.expected(*request) for name, request in self.requests.items()}
 
 
-@pytest.mark.parametrize(
-    ("parts", "most_text", "most_queued"), [(True, 2000, 4100), (False, SIZE + 2000, SIZE + 4000)]
-)
-def test_a_session_writes_on_while_long_texts_cross_its_link(parts, most_text, most_queued):
-    rig = Thin(parts)
+def test_a_session_writes_on_while_long_texts_cross_its_link():
+    rig = Thin()
     rig.open("under way", 3, max_tokens=1000)
     for number in range(SESSIONS):
         rig.open(str(number))
@@ -117,8 +114,8 @@ def test_a_session_writes_on_while_long_texts_cross_its_link(parts, most_text, m
     rig.engine.close("under way")
     del rig.requests["under way"], rig.written["under way"]
     rig.finish()
-    assert rig.most_text <= most_text
-    assert rig.longest_queue <= most_queued
+    assert rig.most_text <= 2000
+    assert rig.longest_queue <= 4100
 
 
 def test_a_link_that_fails_sooner_than_one_text_could_cross_it_makes_progress():
@@ -200,8 +197,7 @@ def test_a_text_that_nobody_finishes_is_not_kept_for_ever(end):
     assert not kept(rig)
 
 
-@pytest.mark.parametrize(("parts", "most_queued"), [(True, 2000), (False, 2000 + 12_800)])
-def test_precedents_keep_within_the_window_and_arrive_whole_and_in_order(parts, most_queued):
+def test_precedents_keep_within_the_window_and_arrive_whole_and_in_order():
     window, wire, texts, heard = (
         Window(2000, 2000, 2000, STEP_S),
         [],
@@ -209,12 +205,12 @@ def test_precedents_keep_within_the_window_and_arrive_whole_and_in_order(parts, 
         [],
     )
     news = [Published(1, "a", bytes(range(256)) * 50), Published(1, "a"), Published(1, "b", b"short")]
-    publisher = Publisher(window, wire.append, in_parts=parts)
+    publisher = Publisher(window, wire.append)
     publisher.add(news)
     while wire:
-        assert sum(len(each.data if isinstance(each, Part) else each.tokens) for each in wire) <= most_queued
+        assert sum(len(each.data if isinstance(each, Part) else each.tokens) for each in wire) <= 2000
         for message in wire:
-            if isinstance(message, Part) and parts:
+            if isinstance(message, Part):
                 texts.add(0, message)
             else:
                 heard.append(texts.complete_precedent(0, message))

@@ -66,10 +66,10 @@ class Installation:
         await until(lambda: words in self.log(name) or self.nodes[name].poll() is not None)
         assert words in self.log(name), self.log(name)
 
-    async def run(self, *arguments: object, on: str = "", release: dict[str, str]) -> str:
+    async def run(self, *arguments: object, on: str = "", release: dict[str, str], expect: int = 0) -> str:
         self._enbanc("command", on, release, *arguments)
         await asyncio.to_thread(self.nodes["command"].wait)
-        assert self.nodes["command"].returncode == 0, self.log("command")
+        assert self.nodes["command"].returncode == expect, self.log("command")
         return self.log("command")
 
     def start_operator(self, name: str, release: dict[str, str]) -> None:
@@ -94,6 +94,12 @@ class Installation:
         self._enbanc(
             firm, firm, release, "worker", "--config", f"{firm}/worker.toml", "--pass-ms", 40, *flags
         )
+
+    async def start_successor(self, firm: str, release: dict[str, str], *flags: str) -> None:
+        """Beside the running server, which is known from now on as `old FIRM`."""
+        self.nodes[f"old {firm}"] = self.nodes[firm]
+        self.start_worker(firm, release, *flags)
+        await self.logged(firm, "waiting for the operator to upgrade")
 
     async def stop(self, *names: str) -> None:
         for name in names:

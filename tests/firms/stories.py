@@ -14,7 +14,7 @@ from tests.firms.lawyers import Lawyers
 from tests.promises.witness import PATIENCE_S
 from tests.upgrade.releases import unpack
 
-LAST_RELEASE = "e57d2b1"
+LAST_RELEASE = "15a38c7f"
 NEW: dict[str, str] = {}
 
 
@@ -35,42 +35,50 @@ async def sessions(site: Installation) -> dict[str, int]:
     }
 
 
+async def readiness(site: Installation, ready: int) -> str:
+    """What the new command says, once the running release has noticed so many firms."""
+    async with asyncio.timeout(PATIENCE_S):
+        while str((await site.ask("GET", "/v1/admin/status"))["problems"]).count("firm-") < ready:  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+    said = await site.run("status", "--upgrade", release=NEW, expect=int(ready < len(site.firms)))
+    assert said.count(": ready") == ready, said
+    return said
+
+
 async def upgrade(folder: Path, stack: contextlib.ExitStack) -> dict[str, float]:
-    """Firms 0 and 1 end behind the proxy and 2 and 3 behind the balancer. 0 is early, 4 late and 5 never."""
+    """Firms 0 and 1 end behind the proxy and 2 and 3 behind the balancer. 4 and 5 dial only their lists."""
     old, site = unpack(LAST_RELEASE), Installation(folder, 6, stack)
-    early, proxied, *balanced, late, never = site.firms
+    early, proxied, *balanced, late, listing = site.firms
     await site.compile(old)
     await site.compile(NEW)
     await site.open(old)
     site.wall_in(early)
     await asyncio.gather(
-        site.join(early, by_name("ab"), NEW, "--proxy", PROXY),
+        site.join(early, by_name("ab"), old, "--proxy", PROXY),
         *(site.join(firm, by_name("ab"), old) for firm in (proxied, *balanced, late)),
-        site.join(never, by_name("abcd"), old),
+        site.join(listing, by_name("abcd"), old),
     )
     await site.seat(old)
+    ways = {early: [], proxied: ["--coordinators", FRONT, "--proxy", PROXY], listing: ["--discover=false"]}
+    ways |= {firm: ["--coordinators", BALANCER] for firm in balanced}
     async with (lawyers := Lawyers(site)).drafting():
-        async with lawyers.step("one firm is early"):
-            await site.run("worker", "check", "--config", f"{early}/worker.toml", on=early, release=NEW)
+        async with lawyers.step("five firms start new servers"):
+            await asyncio.gather(*(site.start_successor(firm, NEW, *way) for firm, way in ways.items()))
+            said = await readiness(site, ready=len(ways))
+            assert f"{late}: no server of this release is waiting" in said, said
+        async with lawyers.step("the last firm starts one"):
+            await site.start_successor(late, NEW, "--discover=false")
+            assert "Every firm is ready" in await readiness(site, ready=len(site.firms))
         async with lawyers.step("the operator restarts", no_coordinator=True):
             await site.stop("gateway", "a", "b")
-            for name in "gateway", "a", "b":
-                site.start_operator(name, NEW)
-            await asyncio.gather(
-                *(site.logged(name, f'joined" server={firm}') for name in "ab" for firm in site.firms)
-            )
-        async with lawyers.step("three firms restart"):
-            await site.stop(proxied, *balanced)
             for firm in proxied, *balanced:
                 site.wall_in(firm)
-                way = (
-                    ["--coordinators", FRONT, "--proxy", PROXY]
-                    if firm == proxied
-                    else ["--coordinators", BALANCER]
-                )
-                site.start_worker(firm, NEW, *way)
-            await asyncio.gather(*(site.attached(firm, "ab") for firm in (proxied, *balanced)))
-        async with lawyers.step("a coordinator is added that the late firm does not list"):
+            for name in "gateway", "a", "b":
+                site.start_operator(name, NEW)
+            await asyncio.gather(*(site.attached(firm, "ab") for firm in site.firms))
+        async with lawyers.step("the old servers stop"):
+            await site.stop(*(f"old {firm}" for firm in site.firms))
+        async with lawyers.step("a coordinator is added that one firm does not list"):
             site.start_operator("c", NEW)
             await asyncio.gather(*(site.attached(firm, "c") for firm in site.firms if firm != late))
         assert (await sessions(site))["c"] == 0
@@ -96,8 +104,7 @@ async def upgrade(folder: Path, stack: contextlib.ExitStack) -> dict[str, float]
             )
             assert re.findall(r"ok +(\w): .* through the proxy", said) == ["b", "c", "d"], said
             firms = (await site.ask("GET", "/v1/admin/status"))["firms"]
-    lacking = [firm["name"] for firm in firms if "discovery" in firm["servers"][0]["lacks"]]
-    assert lacking == [never], firms
+    assert [firm["state"] for firm in firms] == ["serving"] * len(site.firms), firms
     return lawyers.waits | {"the new coordinator is idle": idle_s}
 
 

@@ -26,11 +26,11 @@ def longest_waits(story: str, folder: Path) -> dict[str, float]:
 
 
 def test_six_firms_upgrade_in_their_own_time_while_coordinators_come_and_go(tmp_path: Path) -> None:
-    """The last release's workers serve today's coordinators, and today's worker serves that release's."""
+    """Their new servers wait beside the last release's, until the operator switches over."""
     waits = longest_waits("upgrade", tmp_path)
     assert waits.pop("the operator restarts") <= 15
     assert waits.pop("the new coordinator is idle") <= 10
-    del waits["three firms restart"], waits["the late firm restarts"]  # Each has only one server.
+    del waits["the late firm restarts"]  # It has only one server.
     assert max(waits.values()) <= 5, waits
 
 

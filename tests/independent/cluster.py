@@ -6,7 +6,6 @@ import signal
 import time
 import tomllib
 from collections.abc import Iterator
-from pathlib import Path
 from subprocess import CompletedProcess
 
 import psutil
@@ -15,18 +14,6 @@ from enbanc.lab import cluster, processes
 from enbanc.lab.chaos import network
 from enbanc.lab.manifest import Process
 from tests.independent.command import PATIENCE_S, Stuck, enbanc, until
-from tests.upgrade.releases import unpack
-
-LAST_RELEASE = "e57d2b1"
-
-
-def with_old(servers: list[str]) -> dict[str, str]:
-    """The environment in which these servers run the last release."""
-    return {
-        "PYTHONPATH": str(Path(__file__).with_name("released")),
-        "OLD_SOURCE": unpack(LAST_RELEASE)["PYTHONPATH"],
-        "OLD_SERVERS": " ".join(servers).replace("/", "-"),
-    }
 
 
 def enter_private_network() -> None:

@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 from enbanc.lab.conditions import load_conditions
-from tests.independent.cluster import Cluster, enter_private_network, with_old
+from tests.independent.cluster import Cluster, enter_private_network
 from tests.independent.command import until
 from tests.independent.faults import Faults
 from tests.independent.judge import report, with_evidence
@@ -29,7 +29,6 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--gateways", default="2")
     parser.add_argument("--servers-per-firm", default="1")
     parser.add_argument("--store-nodes", help="3 or 5")
-    parser.add_argument("--old", nargs="+", help="servers that run the last release, such as firm-00/0")
     parser.add_argument("--cut-twins", action="store_true", help="also cut servers apart; needs nftables")
     parser.add_argument("--faults", nargs="+", help="names from faults.py; by default all, shuffled")
     return parser.parse_args(argv)
@@ -45,9 +44,7 @@ def record(options: argparse.Namespace) -> Record:
 async def _play(folder: Path, file: Path, options: argparse.Namespace) -> None:
     names = ("store", "coordinators", "gateways", "servers_per_firm", "store_nodes")
     flags = [f"--{name.replace('_', '-')}={value}" for name in names if (value := getattr(options, name))]
-    cluster = Cluster(
-        folder, load_conditions(options.conditions), flags, options.old and with_old(options.old)
-    )
+    cluster = Cluster(folder, load_conditions(options.conditions), flags)
     cluster.launch()
     try:
         await cluster.whole()

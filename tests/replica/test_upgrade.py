@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from enbanc.replica.health.fitness import TOO_OLD
 from tests.replica.load import loaded
 from tests.replica.test_rejoining import depose
 from tests.replica.test_unverified import sealed
@@ -41,44 +40,3 @@ async def test_folders_of_earlier_releases_open_whole(
                 await load.advance()
         await sealed(trio)
         assert "is damaged" not in trio.logs()
-
-
-async def test_no_node_serves_beside_one_of_0_2_0(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """The operator upgrades one node at a time after all, and later starts the old program by mistake."""
-    released = unpack("4306bb9")["PYTHONPATH"]
-
-    def restart(index: int, *, old: bool = False) -> None:
-        trio.kill(index)
-        with monkeypatch.context() as patch:
-            if old:
-                patch.setenv("PYTHONPATH", released)
-            trio.start(index)
-
-    async def waiting(*indexes: int) -> None:
-        for index in indexes:
-            await trio.logged(index, f"not joining. {TOO_OLD}", since[index])
-        roles = await trio.roles()
-        assert [roles[index] for index in indexes] == ["waiting"] * len(indexes)
-
-    monkeypatch.setenv("PYTHONPATH", released)
-    with Trio(tmp_path) as trio:
-        monkeypatch.undo()
-        primary, second, first = await trio.healthy()
-        async with loaded(trio.address) as load:
-            since = [0] * 3
-            restart(first)
-            await waiting(first)
-            await load.advance()
-            assert TOO_OLD in " ".join((await trio.command("status", "--store", trio.address)).split())
-            restart(second)
-            await waiting(first, second)
-            restart(primary)
-            *others, last = await trio.healthy()
-            await load.advance()
-
-            since = [len(trio.log(index)) for index in range(3)]
-            restart(last, old=True)
-            await waiting(*others)
-            restart(last)
-            await trio.healthy()
-            await load.advance()

@@ -15,7 +15,6 @@ from enbanc.coordinator.firms.directory import Directory
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.trust import Trust
 from enbanc.wire import address
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.identity.credentials import Role
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.consortium import survey
@@ -38,11 +37,11 @@ class Site:
         self.addresses: dict[str, str] = {}
         self.dials = Counter[str]()
 
-    async def add(self, name: str, *, names: bool = True) -> str:
+    async def add(self, name: str) -> str:
         links = self.links[name] = Links(
             Trust(self.court.store, self.court.credentials), 4, lambda: None, lambda: None
         )
-        links.directory = Directory(name if names else "")
+        links.directory = Directory(name)
 
         def accept() -> Downlink:
             self.dials[name] += 1
@@ -188,23 +187,25 @@ async def test_without_discovery_only_the_list_is_dialled_and_the_check_says_who
     site: Site,
 ) -> None:
     first, _ = await site.add("first"), await site.add("second")
-    async with site.worker(first, without=[Capability.DISCOVERY]):
+    async with site.worker(first, discover=False):
         await until(lambda: site.links["first"].servers)
         await site.reports("first", 4)
-    found = await survey(site.config(first, without=[Capability.DISCOVERY]), site.credentials)
+    found = await survey(site.config(first, discover=False), site.credentials)
     assert [(each.name, each.passed) for each in found.findings] == [("first", True), ("second", False)]
     assert site.dials["second"] == 0
 
 
-@pytest.mark.parametrize("names", [True, False], ids=["with discovery", "without"])
-async def test_a_link_that_dies_behind_a_relay_is_replaced_after_its_timeout(site: Site, names: bool) -> None:
-    target, turns, lost = await site.add("only", names=names), itertools.count(), set()
+@pytest.mark.parametrize("discover", [True, False], ids=["with discovery", "without"])
+async def test_a_link_that_dies_behind_a_relay_is_replaced_after_its_timeout(
+    site: Site, discover: bool
+) -> None:
+    target, turns, lost = await site.add("only"), itertools.count(), set()
 
     async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         turn = next(turns)
         await splice(reader, writer, target, lambda: turn not in lost)
 
-    async with serving(relay) as entry, site.worker(entry) as worker:
+    async with serving(relay) as entry, site.worker(entry, discover=discover) as worker:
         await site.all_linked()
         await site.reports("only", 1)
         [old], lost_at = worker.connections, time.monotonic()
@@ -214,10 +215,10 @@ async def test_a_link_that_dies_behind_a_relay_is_replaced_after_its_timeout(sit
         assert 3 < time.monotonic() - lost_at < 8
 
 
-@pytest.mark.parametrize("names", [True, False])
-async def test_a_dial_that_hangs_holds_up_no_other(site: Site, names: bool) -> None:
+@pytest.mark.parametrize("discover", [True, False])
+async def test_a_dial_that_hangs_holds_up_no_other(site: Site, discover: bool) -> None:
     """As behind a proxy that has picked a dead front. The dials that lose are ended."""
-    own, hung = await site.add("first", names=names), []
+    own, hung = await site.add("first"), []
 
     async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if len(hung) < 2:
@@ -226,7 +227,7 @@ async def test_a_dial_that_hangs_holds_up_no_other(site: Site, names: bool) -> N
         else:
             await splice(reader, writer, own)
 
-    async with serving(carry) as relay, site.worker(relay, link_timeout_s=600):
+    async with serving(carry) as relay, site.worker(relay, link_timeout_s=600, discover=discover):
         await site.all_linked()
         await until(lambda: all(each.at_eof() for each in hung))
         await site.reports("first", 4)

@@ -9,25 +9,15 @@ from enbanc.worker.recovery import Recovery
 READING, PAUSED = 1000, 50
 
 
-def lasts_s(state, **more) -> int:
-    """`state` gives the lanes that have not let it go, the sessions and the positions scored each second."""
+def lasts_s(scored) -> int:
+    """`scored` gives the positions scored by each second."""
     drain = Drain(0, 200, 0)
-    return next(second for second in range(1, 1000) if drain.is_over(second, *state(second), **more))
-
-
-def test_a_drain_lasts_until_every_lane_has_let_the_server_go():
-    assert lasts_s(lambda second: ([True] * (second < 10) + [True] * (second < 40), 200, second)) == 40
-
-
-def test_a_drain_lasts_while_the_server_stands_in_though_no_coordinator_says():
-    assert lasts_s(lambda second: ([False] * (second < 40), 200, second), has_homes=False) == 40
-    assert lasts_s(lambda second: ([False], 200, min(second, 10)), has_homes=False) == 16
+    return next(second for second in range(1, 1000) if drain.is_stuck(second, 200, scored(second)))
 
 
 def test_a_drain_ends_when_nothing_moves_or_no_coordinator_says():
-    assert lasts_s(lambda second: ([True], 200, min(second, 10))) == 16
-    assert lasts_s(lambda second: ([False], 200, second)) == 6
-    assert lasts_s(lambda second: ([True], 200, second)) == 121
+    assert lasts_s(lambda second: min(second, 10)) == 16
+    assert lasts_s(lambda second: second) == 121
 
 
 def reads(recovery, *sessions):

@@ -73,7 +73,7 @@ def start(*_):
 
 children = []
 start()
-worker._load = start
+worker.load_holdings = start
 worker.Credentials = Mock(**{"return_value.identity.name": "a"})
 worker.Worker = Mock(**{"return_value.run": AsyncMock(return_value=True)})
 os.execv = lambda *_: print(*(psutil.pid_exists(child.pid) for child in children))

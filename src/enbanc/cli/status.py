@@ -16,6 +16,7 @@ from typer import Option
 
 from enbanc.cli import remote
 from enbanc.domain.health import Report
+from enbanc.wire.versions import waiting_firms
 
 app = typer.Typer()
 
@@ -46,6 +47,9 @@ def status(
     trust: Annotated[
         str | None, Option(metavar="FIRM/N", help="First trust this disputed server, which was found sound.")
     ] = None,
+    upgrade: Annotated[
+        bool, Option("--upgrade", help="Ask an earlier release which firms have this one's servers waiting.")
+    ] = False,
     url: remote.Url = None,
     key: remote.Key = None,
     ca_file: remote.CaFile = None,
@@ -60,6 +64,8 @@ def status(
         client.call("DELETE", f"/v1/admin/disputes/{_path(trust, '--trust')}", dict)
     read = functools.partial(client.call, "GET", "/v1/admin/status", Report)
     report = _once_seated(trust, read) if trust else read()
+    if upgrade:
+        raise typer.Exit(0 if _show_readiness(report) else 1)
     if as_json:
         sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
     else:
@@ -82,6 +88,16 @@ def _path(server: str, option: str) -> str:
     if not (firm and number.isdecimal()):
         raise typer.BadParameter("name a server, such as firm-07/1", param_hint=option)
     return f"{quote(firm, safe='')}/{quote(number)}"
+
+
+def _show_readiness(report: Report) -> bool:
+    firms = [firm.name for firm in report.firms if firm.state != "unseated"]
+    waiting = waiting_firms(report.problems, [firm.name for firm in report.firms])
+    for firm in firms:
+        typer.echo(f"{firm}: {'ready' if firm in waiting else 'no server of this release is waiting'}")
+    if ready := bool(firms) and waiting.issuperset(firms):
+        typer.echo("Every firm is ready. Switch over.")
+    return ready
 
 
 def _show(report: Report) -> None:
@@ -132,14 +148,13 @@ def _firms(report: Report) -> Table:
 
 
 def _releases(report: Report) -> Table:
-    alike: dict[tuple[str, str], list[str]] = {}
+    alike: dict[str, list[str]] = {}
     for firm in report.firms:
         for server in filter(lambda server: server.release, firm.servers):
-            key = server.release, ", ".join(server.lacks) or "nothing"
-            alike.setdefault(key, []).append(f"{firm.name}/{server.number}")
-    table = Table("Release", "Lacks", "Servers", box=None, pad_edge=False)
-    for key, names in sorted(alike.items()):
-        table.add_row(*key, " ".join(names) if len(alike) > 1 else "all")
+            alike.setdefault(server.release, []).append(f"{firm.name}/{server.number}")
+    table = Table("Release", "Servers", box=None, pad_edge=False)
+    for release, names in sorted(alike.items()):
+        table.add_row(release, " ".join(names) if len(alike) > 1 else "all")
     return table
 
 

@@ -41,8 +41,6 @@ class Server(msgspec.Struct, frozen=True, kw_only=True):
     """How many coordinators it is serving."""
     release: str = ""
     """Of enbanc. Empty while it is not connected."""
-    lacks: list[str] = []
-    """The protocol's capabilities that it does not have, or has turned off."""
 
 
 class Firm(msgspec.Struct, frozen=True, kw_only=True):

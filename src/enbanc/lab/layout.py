@@ -23,7 +23,6 @@ from enbanc.replica import config as replica
 from enbanc.replica.postgres.installed import require_programs
 from enbanc.store.address import is_postgres
 from enbanc.store.postgres.servers import postgres_address
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import Role
 from enbanc.wire.proxies import DIRECT
@@ -166,7 +165,7 @@ class Layout:
             models=[str(folder) for folder in sorted(self._home.firm(index).glob("model*/"))],
             coordinators=[str(target) for target in targets],
             proxy=DIRECT,
-            without=[Capability.DISCOVERY] if self._links else [],  # or it might find a way past the emulator
+            discover=not self._links,  # or it might find a way past the emulator
             max_entries=self._max_entries,
             record=str(self._home.node(name) / "disclosed.jsonl"),
             cache_tokens=self._conditions.cache_tokens,

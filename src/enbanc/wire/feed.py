@@ -103,8 +103,6 @@ class ServerStatus(msgspec.Struct, gc=False):
     false_alarms: int = 0
     """These three are the server's own too."""
     release: str = ""
-    lacks: list[str] = []
-    """The coordinator's capabilities that it does not have, or has turned off."""
     token_s: float = 0.0
     """How much longer one more token makes its pass, or 0 if it has not measured that."""
     read_apart: int = 0

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from enbanc.forest.errors import ProtocolError
 
-VERSION = 4
+VERSION = 5
 _MAGIC = b"enbanc\x00"
 PREAMBLE = _MAGIC + bytes([VERSION])
 

@@ -29,7 +29,6 @@ _Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 _Server = Annotated[int, Meta(ge=0, le=255)]
 _Seconds = Annotated[float, Meta(ge=0, le=3600)]
 _Lane = Annotated[int, Meta(ge=LANES[0], le=LANES[-1])]
-_Capabilities = Annotated[frozenset[_Name], Meta(max_length=256)]
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -71,25 +70,23 @@ class Hello(msgspec.Struct, tag=1):
     offers: _Offers
     max_entries: Annotated[int, Meta(ge=1, le=2**31 - 1)]
     audits: bool
+    release: _Name
+    """Of enbanc."""
+    process: Annotated[int, Meta(ge=1, le=2**63 - 1)]
+    """Chosen at random when it starts. Only one process at a time is seated under a server's number."""
     evaluations: Stance = "blended"
     accused: tuple[Accused, ...] = ()
     """Those that it holds. They come with it, so that it is not seated first."""
-    release: _Name = "0.3.0"
-    """Of enbanc. That is the only release of this protocol that does not say."""
-    capabilities: _Capabilities = frozenset()
-    process: _Count = 0
-    """Chosen at random when it starts. Only one process at a time is seated under a server's number."""
     linked: tuple[_Name, ...] = ()
     """The coordinators that it already has. Behind a balancer it cannot know whom it is dialling."""
     doubts: frozenset[Doubt] = frozenset()
 
 
 class Welcome(msgspec.Struct, tag=50):
-    """The capabilities that both ends have, if there are any. It is the first answer to `Hello`."""
+    """The first answer to `Hello`."""
 
-    capabilities: _Capabilities
-    firms_root: bytes = b""
-    """With `twins`: the certificate by which a firm's servers know each other."""
+    firms_root: bytes
+    """The certificate by which a firm's servers know each other."""
 
 
 class Linked(msgspec.Struct, tag=57):
@@ -231,12 +228,16 @@ class Echo(msgspec.Struct, tag=9):
     sent_at: float
     cover: Cover | None = None
     """If the report asked for it."""
-    clock: Annotated[float, Meta(ge=0, le=1e12)] | None = None
+    clock: Annotated[float, Meta(ge=0, le=1e12)] = 0.0
     """The coordinator's Unix time, by which the firms keep their turns in step."""
     may_rest: bool = False
     """The coordinator has so many links that it would rather hear less often from idle ones."""
-    doubts: frozenset[Doubt] = frozenset()
-    """The firm's. They come at once, in a copy of the last echo, and so before any further work."""
+
+
+class Doubts(msgspec.Struct, tag=13):
+    """The firm's that this server may not know of. They are sent at once, and so before any further work."""
+
+    doubts: frozenset[Doubt]
 
 
 class Offers(msgspec.Struct, tag=10):
@@ -297,6 +298,7 @@ ToWorker = (
     | Certificate
     | Revocations
     | Echo
+    | Doubts
     | CacheNews
     | Evaluate
     | Claim

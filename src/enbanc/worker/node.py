@@ -24,7 +24,6 @@ from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
 from enbanc.wire import link
-from enbanc.wire.capabilities import RELEASE, Capability, all_but, known
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.feed import SILENCE_S
@@ -36,6 +35,7 @@ from enbanc.wire.link import (
     Accused,
     Certificate,
     Coordinators,
+    Doubts,
     Echo,
     Hello,
     Linked,
@@ -55,6 +55,7 @@ from enbanc.wire.reuse import Erased, Published, Reused
 from enbanc.wire.texts import Part, Sought
 from enbanc.wire.ticks import until_tick
 from enbanc.wire.twins import Doubt
+from enbanc.wire.versions import RELEASE
 from enbanc.wire.window import Window
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.cache import Bounds, Caches, run_chores
@@ -230,11 +231,8 @@ class Worker:
         scorer.leaving, drain = True, Drain(time.monotonic(), scorer.sessions, report.scored)
         _log.info("draining", sessions=scorer.sessions)
         self._send_reports()
-        while True:
-            waiting = [self.routes[feed][0] for feed in scorer.in_use - self.relieved]
-            will_say = [Capability.LEAVE in uplink.capabilities for uplink in waiting]
-            now, has_homes = time.monotonic(), scorer.homes > 0
-            if drain.is_over(now, will_say, scorer.sessions, report.scored, has_homes=has_homes):
+        while scorer.in_use - self.relieved:
+            if drain.is_stuck(time.monotonic(), scorer.sessions, report.scored):
                 return
             await asyncio.sleep(0.05)
 
@@ -303,8 +301,7 @@ class Worker:
 
     def _tell(self, of_twins: msgspec.Struct) -> None:
         for uplink in self.connections:
-            if Capability.TWINS in uplink.capabilities:
-                uplink.send(of_twins)
+            uplink.send(of_twins)
 
     async def _passes(self) -> NoReturn:
         while True:
@@ -434,8 +431,6 @@ class Uplink(Channel[ToWorker]):
             max_queue=link.MAX_QUEUE,
         )
         self.needed: frozenset[str] | None = None
-        self.capabilities: frozenset[Capability] = frozenset()
-        """Those that both ends have named."""
         self.echo = Echo(-math.inf)
         """The latest."""
         self._worker = worker
@@ -481,12 +476,20 @@ class Uplink(Channel[ToWorker]):
         self.bear_with(_BUSY_S)
         worker, config = self._worker, self._worker.config
         worker.connections.add(self)
-        limits = config.max_entries, config.audits, config.evaluations
-        accused = tuple(worker.accusations.held)
-        speaks = RELEASE, all_but(config.without)
-        hello = Hello(config.firm, config.server, worker.holdings.offers, *limits, accused, *speaks)
-        hello.doubts = worker.scorer.exchange.doubts
-        self.send(replace(hello, process=worker.dialler.process, linked=worker.dialler.linked))
+        hello = Hello(
+            firm=config.firm,
+            server=config.server,
+            offers=worker.holdings.offers,
+            max_entries=config.max_entries,
+            audits=config.audits,
+            release=RELEASE,
+            process=worker.dialler.process,
+            evaluations=config.evaluations,
+            accused=tuple(worker.accusations.held),
+            linked=worker.dialler.linked,
+            doubts=worker.scorer.exchange.doubts,
+        )
+        self.send(hello)
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
@@ -498,12 +501,10 @@ class Uplink(Channel[ToWorker]):
                 worker.routes[feed] = self, lane, model
                 worker.scorer.attach(feed, served)
                 _log.info("attached", to=self.identity.name, model=model)
-            case Welcome(capabilities, firms_root):
-                self.capabilities = known(capabilities) & all_but(worker.config.without)
-                if Capability.TWINS in self.capabilities:
-                    worker.twins.trust(firms_root)
-                    self.send(Linked(worker.scorer.exchange.linked))
-            case Coordinators() if Capability.DISCOVERY in self.capabilities:
+            case Welcome(firms_root):
+                worker.twins.trust(firms_root)
+                self.send(Linked(worker.scorer.exchange.linked))
+            case Coordinators():
                 worker.dialler.hear(self, message)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
@@ -534,10 +535,11 @@ class Uplink(Channel[ToWorker]):
                 worker.asked.set()
             case Echo(sent_at):
                 self.echo = message
-                worker.doubt(message.doubts)
                 self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
-                if message.clock is not None and trip_s < self._round_trip_s + _PROMPT_ECHO_S:
+                if trip_s < self._round_trip_s + _PROMPT_ECHO_S:
                     worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
+            case Doubts(doubts):
+                worker.doubt(doubts)
             case Notice(reason, successors, spent):
                 if spent:
                     worker.spent.set()

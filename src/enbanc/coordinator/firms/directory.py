@@ -5,12 +5,10 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.link import Coordinators, Hello
 
 
 class Line(Protocol):
-    capabilities: frozenset[Capability]
     hello: Hello | None
 
     def send(self, message: Coordinators) -> None: ...
@@ -25,12 +23,11 @@ class Directory:
         if self.listing and running != self.listing.running:
             self.listing = replace(self.listing, running=running)
             for server in list(servers):
-                if Capability.DISCOVERY in server.capabilities:
-                    server.send(self.listing)
+                server.send(self.listing)
 
     def greet(self, server: Line, hello: Hello, rival: Line | None) -> bool:
         """Returns whether the connection is spare. `rival` is a live one with the same firm and number."""
-        if self.listing is None or Capability.DISCOVERY not in server.capabilities:
+        if self.listing is None:
             return False
         doubled = bool(rival and rival.hello and rival.hello.process == hello.process)
         spare = doubled or self.listing.speaker in hello.linked

@@ -15,7 +15,6 @@ from typing import NamedTuple
 from enbanc.coordinator.firms.links import DisputeCase, Links
 from enbanc.forest import varint
 from enbanc.store.tables.standing import ServerId
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.hearing import Summons, Testimony
 
 _PATIENCE_S, _TOKEN_S = 120.0, 0.005
@@ -55,7 +54,7 @@ class Hearings:
             and links.probes.get((*name, offer.model, offer.probe, offer.successor))
         }
         known = {name for name, cap in links.caps.items() if name.firm == firm and case.model in cap.models}
-        asked = {name for name, (server, _) in present.items() if Capability.HEARINGS in server.capabilities}
+        asked = present.keys()
         if len(asked) < 3 or len(case.parties) < 2:
             return None
         number, rows, ruling = next(self._numbers), dict[ServerId, str](), None

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 import shlex
 import time
 from collections import Counter, defaultdict, deque
@@ -26,7 +25,6 @@ from enbanc.forest.errors import ProtocolError
 from enbanc.store import StoreError
 from enbanc.store.tables.standing import Cap, ServerId, Tenure
 from enbanc.wire import link
-from enbanc.wire.capabilities import Capability, all_but, known
 from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.evaluation import Evaluated
 from enbanc.wire.feed import SILENCE_S, Delays, ServerState, ServerStatus
@@ -40,6 +38,7 @@ from enbanc.wire.link import (
     Cover,
     Describe,
     Description,
+    Doubts,
     Echo,
     Enrol,
     FromWorker,
@@ -260,8 +259,6 @@ class Downlink(Channel[FromWorker]):
             max_queue=link.MAX_QUEUE,
         )
         self.hello: Hello | None = None
-        self.capabilities: frozenset[Capability] = frozenset()
-        """Those that both ends have named."""
         self.needed: frozenset[str] | None = None
         self.window = link_window()
         """For the bulk that it is sent. Pings are the marks."""
@@ -283,7 +280,6 @@ class Downlink(Channel[FromWorker]):
         self._objection = ""
         self._compared: dict[_Claim, bool] = {}
         """As `Links.probes`, for its offers that no roster in use has pinned."""
-        self._last_echo = Echo(-math.inf)
         self._errand: asyncio.Task[None] | None = None
         self._renew_at = 0.0
 
@@ -300,7 +296,7 @@ class Downlink(Channel[FromWorker]):
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.set_clock(time.time() - time.monotonic())
                     panel.engine.overhear(seat, message.load, message.unread)
-                    if Capability.LEAVE in self.capabilities and panel.engine.may_leave(seat):
+                    if panel.engine.may_leave(seat):
                         self.send(MayLeave(lane))
                 self._sample()
                 self._renew()
@@ -402,7 +398,7 @@ class Downlink(Channel[FromWorker]):
 
     def tell_doubts(self, doubts: frozenset[Doubt]) -> None:
         if doubts:
-            self.send(msgspec.structs.replace(self._last_echo, clock=None, doubts=doubts))
+            self.send(Doubts(doubts))
 
     def refuse(self, reason: str) -> None:
         self.send(Notice(reason))
@@ -416,7 +412,7 @@ class Downlink(Channel[FromWorker]):
         disputed, tenure = name in links.disputed, links.tenures.get(name, Tenure())
         spent = hello.process in tenure.spent
         barred = disputed or name in links.unvetted
-        entitled = not barred and hello.process in (tenure.holder, 0)  # Release 0.3 names no process.
+        entitled = not barred and hello.process == tenure.holder
         for lane, (panel, seat) in list(self._lanes.items()):
             if not entitled or panel not in links.panels.values() or isinstance(panel.match(hello), str):
                 del self._lanes[lane], self._carriers[lane], self.publishers[lane]
@@ -500,7 +496,6 @@ class Downlink(Channel[FromWorker]):
             alarms=report.alarms,
             false_alarms=report.false_alarms,
             release=hello.release,
-            lacks=sorted(all_but(self.capabilities)),
             rests=self.rests,
             twin_faults=report.twin_faults,
         )
@@ -515,8 +510,7 @@ class Downlink(Channel[FromWorker]):
 
     def _echo(self, report: ServerReport) -> None:
         cover = self._cover() if report.asks_cover else None
-        self._last_echo = Echo(report.sent_at, cover, time.time(), len(self._links.servers) > FEW_LINKS)
-        self.send(self._last_echo)
+        self.send(Echo(report.sent_at, cover, time.time(), len(self._links.servers) > FEW_LINKS))
 
     def _cover(self) -> Cover:
         assert self.hello is not None
@@ -546,10 +540,7 @@ class Downlink(Channel[FromWorker]):
         if hello.firm != self.identity.name:
             self.refuse(f"this certificate is {self.identity.name}'s, so it cannot answer for {hello.firm}")
             return
-        self.capabilities = known(hello.capabilities)
-        if self.capabilities:
-            root = self._links.trust.credentials.firms_root.pem()
-            self.send(Welcome(self.capabilities, root * (Capability.TWINS in self.capabilities)))
+        self.send(Welcome(self._links.trust.credentials.firms_root.pem()))
         rival = self._links.servers.get((hello.firm, hello.server))
         if self._links.directory.greet(
             self, hello, rival if rival and rival.quiet_s < _REPLACEABLE_S else None
@@ -580,9 +571,8 @@ class Downlink(Channel[FromWorker]):
         self.frames.max_payload = link.MAX_ANSWER
         banned = panel.roster.vocabulary.banned
         self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))
-        tell = self.send if Capability.PARTS in self.capabilities else None
-        carrier = self._carriers[lane] = Carrier(self.window, lane, tell)
-        self.publishers[lane] = Publisher(self.window, self.send, in_parts=tell is not None)
+        carrier = self._carriers[lane] = Carrier(self.window, lane, self.send)
+        self.publishers[lane] = Publisher(self.window, self.send)
         panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
         panel.engine.note_twins(seat, self._linked)
 

@@ -1,7 +1,7 @@
 """Gets sessions' texts to one server, without holding up the heartbeats and drafts on its link.
 
 A text that fits in the link's window goes with its session's opening. Otherwise the session opens there only
-once its text has gone ahead: in parts, less whatever the server already has, or else whole and in its turn.
+once its text has gone ahead: in parts, less whatever the server already has.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -41,8 +41,8 @@ class _Text:
 
 
 class Carrier:
-    def __init__(self, window: Window, lane: int, tell: Callable[[msgspec.Struct], None] | None) -> None:
-        """`tell` sends a message to the server. It is None if that takes no parts."""
+    def __init__(self, window: Window, lane: int, tell: Callable[[msgspec.Struct], None]) -> None:
+        """`tell` sends a message to the server."""
         self._window, self._lane, self._tell = window, lane, tell
         self._texts: dict[int, _Text] = {}
         """By handle, in order of arrival."""
@@ -57,13 +57,13 @@ class Carrier:
         `tags` are those of the long texts, by slot. The server is asked whether it has these already.
         """
         wanted, window = {opening.terms.handle: opening for opening in opens}, self._window
-        if (dropped := tuple(self._texts.keys() - wanted.keys())) and self._tell:
+        if dropped := tuple(self._texts.keys() - wanted.keys()):
             self._tell(Sought(self._lane, {}, dropped))
         self._texts = {handle: text for handle, text in self._texts.items() if handle in wanted}
         ready, sought, kin = [], [], {}
         queued = any(text.sent is not None or not text.has_kin for text in self._texts.values())
         for handle, opening in wanted.items():
-            has_kin = bool(self._tell) and opening.slot in tags
+            has_kin = opening.slot in tags
             if handle in self._texts or queued or has_kin or len(opening.prefix) > window.room:
                 if handle not in self._texts:
                     self._texts[handle] = _Text(opening, has_kin)
@@ -75,12 +75,11 @@ class Carrier:
             else:
                 window.spend(len(opening.prefix))
                 ready.append(opening)
-        for start in range(0, len(sought), _MOST_SOUGHT) if self._tell else ():
-            assert self._tell
+        for start in range(0, len(sought), _MOST_SOUGHT):
             sizes = dict(sought[start : start + _MOST_SOUGHT])
             self._tell(Sought(self._lane, sizes, kin={handle: kin[handle] for handle in sizes.keys() & kin}))
         for text in self._in_turn():
-            if not text.left or (window.room and not self._tell):
+            if not text.left:
                 opening, sent = wanted[text.opening.terms.handle], text.sent or 0
                 del self._texts[opening.terms.handle]
                 window.spend(len(rest := opening.prefix[sent:]))
@@ -101,8 +100,6 @@ class Carrier:
 
     def carry(self) -> bool:
         """Send the parts that there is room for. Returns whether a batch is wanted."""
-        if not self._tell:
-            return bool(self._texts and self._window.room)
         for text in self._in_turn():
             while text.sent is not None and (size := min(text.left, self._window.room, PART)):
                 data = text.opening.prefix[text.sent : text.sent + size]

@@ -12,8 +12,8 @@ from enbanc.wire.window import Window
 
 
 class Publisher:
-    def __init__(self, window: Window, tell: Callable[[msgspec.Struct], None], *, in_parts: bool) -> None:
-        self._window, self._tell, self._in_parts = window, tell, in_parts
+    def __init__(self, window: Window, tell: Callable[[msgspec.Struct], None]) -> None:
+        self._window, self._tell = window, tell
         self._queue: deque[Published] = deque()
         self._sent = 0
         """Of the first in the queue."""
@@ -30,7 +30,7 @@ class Publisher:
         """Send what there is room for."""
         while self._queue and (size := min(self._window.room, PART)):
             news, start = self._queue[0], self._sent
-            if self._in_parts and start + size < len(news.tokens):
+            if start + size < len(news.tokens):
                 self._sent += size
                 self._window.spend(size)
                 self._tell(Part(news.lane, handle_of(news.precedent), start, news.tokens[start : self._sent]))

@@ -11,7 +11,7 @@ from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Interval, merge
 from enbanc.gateway.status.servers import Servers
 from enbanc.wire.feed import ServerStatus, Status
-from enbanc.wire.frames import VERSION
+from enbanc.wire.versions import refusal
 
 _RECENT = 3
 """How many intervals the headline figures cover."""
@@ -61,10 +61,7 @@ def other_versions(coordinators: dict[str, int], statuses: Sequence[Status]) -> 
     """A line for each other version of the protocol. This gateway itself has met those `coordinators`."""
     heard = {*coordinators.items(), *(peer for status in statuses for peer in status.other_versions.items())}
     for version in sorted({version for _, version in heard}):
-        names = ", ".join(sorted(name for name, theirs in heard if theirs == version))
-        advice = "Upgrade them." if version < VERSION else "Upgrade the other nodes."
-        refused = f"Refused for speaking version {version} of the protocol, not {VERSION}: {names}."
-        yield Concern("other", "", f"{refused} {advice}")
+        yield Concern("other", "", refusal(version, [name for name, theirs in heard if theirs == version]))
 
 
 def _firm(
@@ -128,7 +125,6 @@ def _server(number: int, links: list[ServerStatus]) -> Server:
         detail=worst.detail,
         coordinators=serving,
         release=worst.release,
-        lacks=worst.lacks,
     )
 
 

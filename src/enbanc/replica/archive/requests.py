@@ -33,8 +33,5 @@ async def repair_from_archive(store: str) -> bool:
             await database.read("SELECT pg_notify($1, $2)", CHANNEL, request)
             await asyncio.sleep(_POLL_S)
             for status in (await discover(store))[1].values():
-                if status.role == "primary":
-                    if not status.archive:
-                        raise StoreError("the primary runs an earlier release, which keeps no archive")
-                    if request in status.archive.answered:
-                        return not status.archive.unsearched
+                if status.role == "primary" and status.archive and request in status.archive.answered:
+                    return not status.archive.unsearched

@@ -64,10 +64,8 @@ def _settled(status: Status, members: Members) -> bool:
 
 def _obstacle(members: Members, theirs: dict[str, Status | None]) -> str:
     for node, status in theirs.items():
-        if not status:
+        if not (status and status.members):
             return f"{node} does not answer: start it, or name another node in its place"
-        if not status.members:
-            return f"{node} runs an earlier release: upgrade it first"
         if status.address != node:
             return f"{node} calls itself {status.address}: write its address as its `nodes` does"
         strange = set(status.members.nodes.values()).isdisjoint(members.nodes.values())

@@ -84,7 +84,6 @@ class Seating:
                 break
             self.status = waiting
             try:
-                self._shun_old_nodes()
                 founders, self.trouble = await self._find_seat(index), ""
             except Estranged as error:
                 self._refuse(str(error))
@@ -135,7 +134,6 @@ class Seating:
 
     def check(self, index: int) -> None:
         """Raises if this seat is of no more use."""
-        self._shun_old_nodes()
         if self.process and self.process.poll() is not None:
             raise ProgramFailed(f"etcd ended with status {self.process.returncode}")
         dropped = self._peers.members.index(self._config.node) is None
@@ -202,10 +200,6 @@ class Seating:
     def _require_index(self, index: int) -> None:
         if self._peers.members.index(self._config.node) != index:
             raise Estranged("this node's place among the members has changed")
-
-    def _shun_old_nodes(self) -> None:
-        if any(peer.too_old for peer in self._peers.current().values()):
-            raise Estranged(fitness.TOO_OLD)
 
     def _refuse(self, reason: str) -> None:
         self.trouble = reason

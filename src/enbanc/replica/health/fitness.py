@@ -39,10 +39,6 @@ SURPASSED = (
     "The store went on without commits that its disk had, and that may have been confirmed. It keeps them "
     "in postgres.damaged in its data_dir: move that folder elsewhere, and tell the users."
 )
-TOO_OLD = (
-    "A store node runs 0.2.0 or earlier, and an election beside it could lose commits: "
-    "upgrade all three. The newer ones wait until then."
-)
 _STRAY_SEAT = (
     "etcd has a member that is none of the store's nodes, so the loss of one could stop the store: "
     "stop the node that has another list of `nodes`. If this lasts, stop all nodes and start them."
@@ -132,7 +128,6 @@ def problems(statuses: Statuses) -> list[str]:
         each and each.version == CONFIGURED and each != members for each in configured
     )
     causes += [MOVING] * any(status.origin for status in statuses.values())
-    causes += [TOO_OLD] * any(status.too_old for status in statuses.values())
     causes += [_STRAY_SEAT] * any(status.stray_seats for status in statuses.values())
     effects = []
     for node in members.nodes:

@@ -100,11 +100,6 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     archive: ArchiveState | None = None
     offsite: OffsiteState | None = None
 
-    @property
-    def too_old(self) -> bool:
-        """Whether it runs 0.2.0, which numbers timelines without promises. Later nodes promise at least 1."""
-        return bool(self.expires_at and not self.promised)
-
 
 def https(identity: Path, timeout_s: float) -> aiohttp.ClientSession:
     connector = aiohttp.TCPConnector(ssl=tls(identity))

@@ -10,12 +10,12 @@ from enbanc.config import WorkerConfig
 from enbanc.domain.outline import Outline
 from enbanc.models.check import Finding
 from enbanc.wire import address, link
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.channel import Channel, Guard
 from enbanc.wire.dialling import connect
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Describe, Description, Notice, ToWorker
 from enbanc.wire.proxies import proxy_for
+from enbanc.wire.versions import advice_to_firm
 from enbanc.worker.joining.routes import Route, Routes
 
 _DRAWS = 12
@@ -32,7 +32,7 @@ class Survey(NamedTuple):
 async def survey(config: WorkerConfig, credentials: Credentials) -> Survey:
     """Dials as the worker would, but takes no seat, so it can run beside it."""
     surveyor = _Surveyor(config, credentials)
-    routes, discovers = surveyor.routes, Capability.DISCOVERY not in config.without
+    routes, discovers = surveyor.routes, config.discover
     listed = await asyncio.gather(*(surveyor.ask(Route(target)) for target in routes.listed))
     if discovers and not surveyor.descriptions:
         await asyncio.gather(*map(surveyor.seek, routes.known))
@@ -65,7 +65,7 @@ class _Surveyor:
         )
         reason = await connect(route.address, question, proxy=self._proxy, label=label, turn=turn)
         if question.answer is None:
-            return Finding(route.address, False, reason)
+            return Finding(route.address, False, advice_to_firm(question) or reason)
         self.descriptions.append(question.answer)
         proxy = proxy_for(address.split(route.address)[0], self._proxy)
         how = f"answers in {1000 * (time.monotonic() - began):.0f} ms{f', through {proxy}' if proxy else ''}"

@@ -12,12 +12,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NoReturn
 
+from msgspec.structs import replace
+
 from enbanc.config import WorkerConfig
-from enbanc.wire.capabilities import Capability
 from enbanc.wire.channel import Channel
 from enbanc.wire.dialling import Backoff, connect
 from enbanc.wire.link import Coordinators
 from enbanc.wire.ticks import until_tick
+from enbanc.wire.versions import advice_to_firm
 from enbanc.worker.joining.routes import Route, Routes
 
 _SEEKING_S = 0.05
@@ -52,7 +54,7 @@ class Dialler:
         self.process = secrets.randbits(62) + 1
         self._config = config
         self._routes = Routes(config.coordinators)
-        if Capability.DISCOVERY not in config.without:
+        if config.discover:
             self._routes.recall(folder, keep=True)
         self._calls: dict[Channel[Any], _Call] = {}
         self._backoffs: dict[Route, Backoff] = {}
@@ -64,7 +66,7 @@ class Dialler:
         return tuple(call.told.speaker for call in self._sound() if call.told)
 
     def hear(self, channel: Channel[Any], told: Coordinators) -> None:
-        self._calls[channel].told = told
+        self._calls[channel].told = told if self._config.discover else replace(told, running=None)
         self._replace(self._calls[channel])
         if running := self._running():
             self._routes.learn(running)
@@ -127,8 +129,7 @@ class Dialler:
         if running is None:
             held = {call.route.address for call in sound if call.told}
             wanted = {Route(target): 0.0 for target in routes.listed if target not in held}
-            if not any(call.channel.heard_at - call.began > _HEAD_START_S for call in sound if not call.told):
-                sought, first_s = set(routes.known), _HEAD_START_S  # or they are of a release that names none
+            sought, first_s = set(routes.known), _HEAD_START_S
         for name in sought.intersection(routes.known).difference(self.linked):
             for rank, tier in enumerate(routes.to(name)):
                 wanted = dict.fromkeys(tier, first_s + rank * _HEAD_START_S) | wanted
@@ -142,4 +143,4 @@ class Dialler:
         spare = call.told is not None and call.told.spare
         backoff.ended(call.began, time.monotonic(), call.channel, haste=_DRAW_HASTE if spare else 1)
         if not spare:
-            backoff.complain(target, reason)
+            backoff.complain(target, advice_to_firm(call.channel) or reason)

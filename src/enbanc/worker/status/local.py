@@ -16,6 +16,7 @@ import structlog
 from enbanc.config import WorkerConfig
 from enbanc.errors import Explained
 from enbanc.files import write_private
+from enbanc.wire.frames import VERSION
 from enbanc.worker.status.snapshot import Snapshot
 
 _HOST = "127.0.0.1"
@@ -32,7 +33,8 @@ class _Contact(msgspec.Struct):
 
 
 def contact_file(identity: Path, server: int) -> Path:
-    return identity / f"status-{server}.json"
+    """A server that waits for an upgrade shares the folder and the number with the one that it replaces."""
+    return identity / f"status-{server}.v{VERSION}.json"
 
 
 async def answer_locally(file: Path, look: Callable[[], Awaitable[Snapshot]]) -> None:

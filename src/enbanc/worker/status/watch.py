@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from enbanc.chores import persist
-from enbanc.wire.capabilities import RELEASE
 from enbanc.wire.link import ServerReport
 from enbanc.wire.ticks import until_tick
+from enbanc.wire.versions import RELEASE
 from enbanc.worker.status.local import answer_locally, contact_file
 from enbanc.worker.status.snapshot import ModelRoom, Snapshot, stopping
 from enbanc.worker.status.timesheet import MARK_S

@@ -21,7 +21,7 @@ _STOPPING: dict[Stopping, str] = {
     "room": "Stopping it would pause sessions: your other servers lack the room for them.",
     "cap": "Stopping it could pause sessions: your other servers disclose less, by max_entries or audits.",
     "alone": "Stopping it would pause everybody: no other server of yours is ready with the same model.",
-    "unknown": "Whether it can be stopped is not known: a coordinator is silent, or of an earlier release.",
+    "unknown": "Whether it can be stopped is not known: a coordinator is silent.",
 }
 
 

@@ -81,7 +81,7 @@ class Twins:
 
     def trust(self, firms_root: bytes) -> None:
         """The root that signs firms' certificates, which only coordinators have at first."""
-        if firms_root and self._root.empty():
+        if self._root.empty():
             self._root.put_nowait(firms_root)
 
     async def run(self, credentials: Credentials) -> None:
