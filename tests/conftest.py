@@ -1,24 +1,16 @@
 """Fixtures that every package's tests may use."""
 
 import gc
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Iterator
 
 import hypothesis
 import pytest
 
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm, plain
-from tests import order
-from tests.pacing import await_room
 
 hypothesis.settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 hypothesis.settings.load_profile("seeded")
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    if config.getoption("loadgroup", False):
-        order.deal(items)
 
 
 def pytest_collection_finish() -> None:
@@ -54,9 +46,3 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
     conditions = Conditions((Firm(weight=1), Firm(weight=2), Firm(weight=4.5)))
     with Cluster(tmp_path_factory.mktemp("shared"), conditions) as cluster:
         yield cluster
-
-
-@pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
-    await_room(item)  # before the test's own time limit begins
-    return (yield)

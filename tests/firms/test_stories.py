@@ -13,6 +13,7 @@ from tests.firms.installation import STREAM_MODULE
 _TOOLS = [shutil.which(tool, path="/usr/sbin:/usr/bin") for tool in ("ip", "nginx", "tinyproxy", "dnsmasq")]
 pytestmark = [
     pytest.mark.heavy,
+    pytest.mark.timed,
     pytest.mark.skipif(not (all(_TOOLS) and STREAM_MODULE.exists()), reason="it needs what .ci/run installs"),
 ]
 

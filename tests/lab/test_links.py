@@ -128,6 +128,7 @@ async def test_the_ingress_cap_is_shared_by_all_firms(tmp_path: Path) -> None:
 
 
 @pytest.mark.heavy
+@pytest.mark.timed
 @pytest.mark.parametrize(("firms", "senders", "cap"), [(24, 1, 100), (24, 24, 1000), (96, 96, 1000)])
 async def test_the_reference_caps_hold(tmp_path: Path, firms: int, senders: int, cap: int) -> None:
     farthest = list(range(firms - senders, firms))

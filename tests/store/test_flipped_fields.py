@@ -17,8 +17,6 @@ from enbanc.store.migrations import MIGRATIONS
 from tests.store.furnished import REFUSED, answers, furnish
 from tests.store.harm import behind_its_back
 
-pytestmark = pytest.mark.xdist_group("flipped fields")
-
 
 @pytest.fixture(scope="module")
 def backup(tmp_path_factory: pytest.TempPathFactory) -> Path:

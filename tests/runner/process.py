@@ -1,0 +1,137 @@
+"""Runs a job in a fork of the process that collected the tests, so that they are collected only once.
+
+A keeper stands between the two. It adopts the job's orphans, so that their processor time is counted, and
+kills whatever the job leaves running.
+"""
+
+import contextlib
+import ctypes
+import json
+import os
+import signal
+import sys
+import time
+import traceback
+import warnings
+from collections.abc import Callable, Collection, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import psutil
+import pytest
+
+_SET_PDEATHSIG, _SET_CHILD_SUBREAPER = 1, 36
+
+
+class Fork:
+    """`folder` gets the tests' temporary files. Unless `cores` is empty, the job runs only on those."""
+
+    def __init__(self, items: Sequence[pytest.Item], folder: Path, cores: Collection[int]) -> None:
+        self.folder, self.cores = folder, cores
+        self.status: int | None = None
+        """The exit status, once it has ended."""
+        folder.mkdir(mode=0o700)
+        (folder / "events").touch()
+        self._read = 0
+        self._keeper = _fork(lambda: _keep(items, folder, cores))
+
+    def events(self) -> Iterator[list[Any]]:
+        """What `_Sender` has sent since the last call. Once `status` is set, that is all."""
+        ended, status = os.waitpid(self._keeper, os.WNOHANG)
+        if ended:
+            self.status = os.waitstatus_to_exitcode(status)
+        with (self.folder / "events").open("rb") as events:
+            events.seek(self._read)
+            while (line := events.readline()).endswith(b"\n"):
+                self._read += len(line)
+                yield json.loads(line)
+
+    def kill(self) -> None:
+        if self.status is None:
+            os.kill(self._keeper, signal.SIGTERM)
+            self.status = os.waitstatus_to_exitcode(os.waitpid(self._keeper, 0)[1])
+
+
+def _fork(main: Callable[[], int]) -> int:
+    sys.stdout.flush()
+    if child := os.fork():
+        return child
+    status = 1
+    try:
+        status = main()
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def _keep(items: Sequence[pytest.Item], folder: Path, cores: Collection[int]) -> int:
+    # Linux shares a busy machine equally between sessions, so one job's many processes starve no other's.
+    os.setsid()
+    if sys.platform == "linux":
+        for option, value in (_SET_CHILD_SUBREAPER, 1), (_SET_PDEATHSIG, signal.SIGTERM):
+            ctypes.CDLL(None).prctl(option, value, 0, 0, 0)
+        if cores:
+            os.sched_setaffinity(0, cores)
+    tester = _fork(lambda: _test(items, folder))
+    signal.signal(signal.SIGTERM, lambda *_: os.kill(tester, signal.SIGKILL))
+    while (ended := os.wait())[0] != tester:
+        pass
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    while left := psutil.Process().children():  # Their own children then become ours.
+        for child in left:
+            child.kill()
+        for child in left:
+            os.waitpid(child.pid, 0)
+    status = os.waitstatus_to_exitcode(ended[1])
+    return 128 - status if status < 0 else status
+
+
+def _test(items: Sequence[pytest.Item], folder: Path) -> int:
+    config = items[0].config
+    # Capture goes through files that the parent has open too, and only the parent may write to the terminal.
+    capture: Any = config.pluginmanager.get_plugin("capturemanager")
+    capture._global_capturing = None
+    with (folder / "output").open("w") as output:
+        for stream in 1, 2:
+            os.dup2(output.fileno(), stream)
+    capture.start_global_capturing()
+    capture.suspend_global_capture()
+    config._tmp_path_factory._basetemp = folder  # type: ignore[attr-defined]
+    config.pluginmanager.register(sender := _Sender(config, folder / "events"))
+    items[0].session.shouldfail = False
+    used = 0.0
+    for item, following in zip(items, [*items[1:], None], strict=True):
+        began, before = time.monotonic(), used
+        config.hook.pytest_runtest_protocol(item=item, nextitem=following)
+        used = max(_processor_seconds(os.getppid()), before)
+        sender.send("ended", time.monotonic() - began, used - before)
+    return 0
+
+
+class _Sender:
+    def __init__(self, config: pytest.Config, path: Path) -> None:
+        self._config, self._events = config, path.open("a", encoding="ascii", buffering=1)
+
+    def send(self, *event: object) -> None:
+        self._events.write(json.dumps(event, default=str) + "\n")
+
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        self.send(
+            "report", self._config.hook.pytest_report_to_serializable(config=self._config, report=report)
+        )
+
+    def pytest_warning_recorded(self, warning_message: warnings.WarningMessage, nodeid: str) -> None:
+        text = f"{warning_message.category.__name__}: {warning_message.message}"
+        self.send("warning", text, warning_message.filename, warning_message.lineno, nodeid)
+
+
+def _processor_seconds(pid: int) -> float:
+    """Of a process and all its descendants, living or dead. psutil would read every process to find them."""
+    seconds = 0.0
+    with contextlib.suppress(OSError, psutil.Error):
+        seconds += sum(psutil.Process(pid).cpu_times()[:4])
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            for child in Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split():
+                seconds += _processor_seconds(int(child))
+    return seconds
