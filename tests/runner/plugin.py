@@ -11,9 +11,25 @@ import pytest
 from tests.runner import summary, times
 from tests.runner.plan import Case, plan
 from tests.runner.queue import Queue, usable_cores
+from tests.runner.reach.changed import Selection
+from tests.runner.reach.marking import Recorder
 
 _QUEUE = pytest.StashKey[Queue]()
 _PREPARING = pytest.StashKey[subprocess.Popen[bytes]]()
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--changed", action="store_true", help="run only the tests that your change can affect")
+    parser.addoption("--since", default="main", help="what --changed compares with (default: main)")
+    parser.addoption("--record-reach", action="store_true", help="refresh the record that --changed goes by")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_load_initial_conftests(early_config: pytest.Config) -> None:
+    if early_config.known_args_namespace.changed:
+        early_config.pluginmanager.register(Selection())
+    if early_config.known_args_namespace.record_reach:
+        early_config.pluginmanager.register(Recorder(early_config))
 
 
 def pytest_sessionstart(session: pytest.Session) -> None:
