@@ -113,7 +113,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | --- | --- | --- |
 | [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bug-leak-4-stale-preview.md) |
 | [contracts-on-the-page](contracts-on-the-page.md) | Reading ahead is a hidden session | Yes |
-| [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | Yes |
+| [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | The limit |
+| [stopped-revisions](stopped-revisions.md) | A revision that broke off changes nothing | Yes |
 | [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
 | [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
 | [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Yes. It replaces the clocks and copies of many `bug-leak` entries |

@@ -159,8 +159,7 @@ async def test_a_revision_is_saved_with_tracked_changes(rig: Rig, tmp_path: Path
     messages = lay_out("revise", "The fee is due. It is net. Tax is extra.", "Soften it")
     new = request(user=user, roster=rig.puppet.roster.id, messages=tuple(messages))
     session, _ = await rig.store.sessions.create(new, owner=rig.puppet.name)
-    await rig.puppet.commit(session.id, rig.spell("The fee may be due. It is net."))
-    await rig.store.sessions.cancel(session.id)
+    await rig.puppet.commit(session.id, [*rig.spell("The fee may be due."), rig.puppet.roster.vocabulary.eos])
     flags = "--resume", session.id, "--docx", tmp_path / "out.docx", "--url", rig.url, "--key", rig.user.key
     await asyncio.to_thread(subprocess.run, [*ENBANC, "generate", *map(str, flags)], check=False)
     assert "<w:ins " in docx.Document(str(tmp_path / "out.docx")).element.xml

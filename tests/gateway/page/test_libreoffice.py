@@ -6,10 +6,13 @@ import subprocess
 from pathlib import Path
 from xml.etree import ElementTree
 
+import msgspec
 import pytest
 
+from enbanc.domain.layouts import lay_out
 from tests.gateway.page.test_instructions import serve_chat
-from tests.gateway.page.test_stopped_revisions import A, B, C, D, stopped, tracked
+from tests.gateway.page.test_revisions import write
+from tests.gateway.page.test_stopped_revisions import A, B, C, D, tracked
 from tests.gateway.rig import Rig
 
 pytestmark = [
@@ -55,11 +58,14 @@ async def test_a_clause_opens_with_its_provenance(rig: Rig, tmp_path: Path) -> N
     assert {session, "firm-02", "model-2"} <= set(texts(body, ".//table:table-cell"))
 
 
-async def test_a_stopped_revision_opens_with_its_tracked_changes(rig: Rig, tmp_path: Path) -> None:
+async def test_a_revision_opens_with_its_tracked_changes(rig: Rig, tmp_path: Path) -> None:
     await serve_chat(rig, tmp_path)
     revised = A.replace("thirty", "sixty")
-    session = await stopped(rig, f"{A}\n\n{B}\n\n{C}\n\n{D}", f"{revised} {B}\n\n{C}")
-    body = await opened(await tracked(rig, session), tmp_path)
-    assert texts(body, "text:p")[0].startswith("Incomplete: the revision breaks off")
-    assert paragraphs_without(body, "deletion")[1:4] == [f"{revised} {B}", C, D]
-    assert paragraphs_without(body, "insertion")[1:5] == [A, B, C, D]
+    messages = lay_out("revise", f"{A}\n\n{B}\n\n{C}\n\n{D}", "Allow more time")
+    session = await rig.user.call(
+        "POST", "/v1/sessions", 201, json={"messages": msgspec.to_builtins(messages)}
+    )
+    await write(rig, session["id"], f"{revised} {B}\n\n{C}\n\n{D}", ends=True)
+    body = await opened(await tracked(rig, session["id"]), tmp_path)
+    assert paragraphs_without(body, "deletion")[:3] == [f"{revised} {B}", C, D]
+    assert paragraphs_without(body, "insertion")[:4] == [A, B, C, D]

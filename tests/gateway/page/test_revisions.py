@@ -39,12 +39,6 @@ async def write(rig: Rig, session: str, text: str, *, ends: bool = False) -> Non
     await rig.puppet.commit(session, [*encode(text)[len(encode("")) :], *[0] * ends])
 
 
-def test_wherever_a_revision_is_cut_it_strikes_only_what_the_whole_one_does() -> None:
-    new = f"{YEARLY} It may do so on notice in writing.{REST}"  # The new words also come later.
-    for end in range(len(new) + 1):
-        assert set(struck(cut_off(FEES + REST, new[:end]))) <= {" monthly"}, new[:end]
-
-
 def test_a_cut_off_revision_keeps_a_sentence_that_it_has_passed_and_may_be_moving() -> None:
     written = " Either side may end this agreement on notice in wri"
     found = cut_off(FEES + REST, FEES + written)
@@ -52,7 +46,7 @@ def test_a_cut_off_revision_keeps_a_sentence_that_it_has_passed_and_may_be_movin
 
 
 @pytest.mark.parametrize("ending", ["none yet", "cancelled", "length", "stop string", "the models'"])
-async def test_only_the_models_own_ending_deletes_the_rest(rig: Rig, tmp_path: Path, ending: str) -> None:
+async def test_only_the_models_own_ending_changes_the_clause(rig: Rig, tmp_path: Path, ending: str) -> None:
     await serve_chat(rig, tmp_path)
     encode, text = rig.puppet.tokenizer.encode, f"{YEARLY} Late sums bear interest. Either side"
     body = {
@@ -67,12 +61,12 @@ async def test_only_the_models_own_ending_deletes_the_rest(rig: Rig, tmp_path: P
         await rig.user.call("POST", f"/v1/sessions/{session}/cancel")
     rest = REST.removeprefix(" Late sums bear interest. Either side")
     found = msgspec.convert(await rig.user.get(f"/v1/sessions/{session}/redline"), Redline)
-    assert (struck(found), found.unreached) == (([" monthly", rest], "") if whole else ([" monthly"], rest))
+    assert (struck(found), found.accepted()) == (([" monthly", rest], text) if whole else ([], FEES + REST))
     async with rig.user.request("GET", f"/v1/sessions/{session}/export.docx?tracked=1") as response:
         body = docx.Document(io.BytesIO(await response.read())).element
     assert body.xpath("//w:del//w:delText/text()") == struck(found)
     shown = "".join(body.xpath("//w:t/text()"))
-    assert (text + rest in shown, "breaks off after “" in shown) == (not whole, not whole)
+    assert (FEES + REST in shown, "the revision broke off" in shown) == (not whole, not whole)
 
 
 @NEEDS_BROWSER[0]
@@ -89,11 +83,11 @@ async def test_a_long_clause_is_revised_stopped_and_finished(page: Page, rig: Ri
     assert (await rig.store.sessions.get(first)).settings.max_tokens > needed > 512
     await write(rig, first, f"{YEARLY} Item 0 is due. Item 1")
     await button(page, "Stop").click()
-    await expect(page.locator("#unreached")).to_have_text(rest.removeprefix(" Item 0 is due. Item 1"))
-    await expect(page.locator("#redline del")).to_have_text([" monthly"])
+    await expect(page.locator("#unreached")).to_have_text(f"monthly.{rest}")
+    await expect(page.locator("#redline del")).to_have_count(0)
 
     await button(page, "Revise this clause").click()
-    await expect(page.locator("[name=precedent]")).to_have_value(YEARLY + rest)
+    await expect(page.locator("[name=precedent]")).to_have_value(FEES + rest)
     await page.go_back()
     await button(page, "Edit and continue").click()
     await write(

@@ -37,7 +37,7 @@ async def export(request: web.Request) -> web.Response:
     user = await caller(request)
     session, record, whole = await _read(request, user)
     changes: Redline | None = None
-    if whole_number("tracked", request.query.get("tracked", "0"), 0, 1):
+    if whole_number("tracked", request.query.get("tracked", "0"), 0, 1) or not whole:
         changes = await asyncio.to_thread(redline, session, record.text, whole=whole)
     digits = session.id.rpartition("_")[2]
     name = f"clause-{digits[:8]}{digits[24:]}.docx"  # The ids of a batch's lines differ only after 24.

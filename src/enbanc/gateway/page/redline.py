@@ -2,6 +2,7 @@
 
 import difflib
 import itertools
+import operator
 import re
 from typing import Literal
 
@@ -9,7 +10,6 @@ import msgspec
 
 from enbanc.domain.layouts import is_revision
 from enbanc.domain.session import Session
-from enbanc.gateway.page.reach import settled
 
 _WORDS = re.compile(r"\s*(?:\w+|[^\w\s])|\s+")
 """Each has the space before it, so that a change does not leave stray spaces unchanged inside it."""
@@ -29,15 +29,17 @@ class Redline(msgspec.Struct):
     """
 
     parts: list[Piece]
+    broken_off: bool = False
+    """Whether it is a revision that the models have not ended. None of its changes counts then."""
     unreached: str = ""
-    """The end of the earlier clause, if the revision was cut off or stopped, or is not there yet."""
+    """If it broke off, the earlier clause from where the revision departs from it or ends."""
     unplaced: str = ""
-    """The text of the last part, if the revision broke off before it showed which words that replaces."""
+    """If it broke off, the revision from where it departs. That is the text of the last part."""
     unknown_placeholders: list[str] = []
     """Those of the whole clause, `unreached` included, for which no name is known."""
 
     def whole_clause(self) -> list[Piece]:
-        """The revision as far as it can be placed, and then the rest of the earlier clause."""
+        """The revision, or the earlier clause if it broke off."""
         placed = self.parts[:-1] if self.unplaced else self.parts
         return [*placed, Piece("kept", self.unreached)] if self.unreached else placed
 
@@ -67,7 +69,8 @@ class _Matcher(difflib.SequenceMatcher[str]):
 def redline(session: Session, text: str, *, whole: bool) -> Redline:
     """A revision's earlier clause is the assistant's last finished message. Other sessions keep all.
 
-    Only a `whole` revision, which the models ended themselves, can have deleted the end of that clause.
+    Only a `whole` revision, which the models ended themselves, changes that clause. Until then a sentence
+    that they skipped may yet come, and what looks like a change to one may be an addition.
     """
     clause = session.prompt_text[session.clause_start :] + text
     earlier = [message.content for message in session.messages[:-1] if message.role == "assistant"]
@@ -89,9 +92,8 @@ def _changes(old: list[str], new: list[str]) -> list[Piece]:
 
 
 def _broken_off(old: list[str], new: list[str]) -> Redline:
-    old_at, new_at = settled(old, new)
-    parts = _changes(old[:old_at], new[:new_at])
-    unreached, last = "".join(old[old_at:]), "".join(new[new_at:])
-    if unreached.startswith(last):
-        return Redline([*parts, Piece("kept", last)], unreached.removeprefix(last))
-    return Redline([*parts, Piece("inserted", last)], unreached, last if unreached.strip() else "")
+    earlier, written = "".join(old), "".join(new)
+    same = sum(itertools.takewhile(bool, map(operator.eq, old, new)))
+    kept = written if earlier.startswith(written) else "".join(new[:same])
+    unreached, unplaced = earlier.removeprefix(kept), written.removeprefix(kept)
+    return Redline([Piece("kept", kept), Piece("inserted", unplaced)], True, unreached, unplaced)

@@ -37,14 +37,15 @@ def document(session: Session, author: str, record: Passages, changes: Redline |
     write(word.add_heading(level=1), [Piece("kept", _legible(session.matter) or "Draft clause")])
     changes = changes or Redline([Piece("kept", opening + text)])
     parts = changes.whole_clause()
-    unknown = session.masking.unknown_placeholders(changes.accepted()) if session.masking else []
-    for warning in _warnings(opening + text, changes, unknown):
+    shown = f"{changes.unplaced}\n{changes.accepted()}"
+    unknown = session.masking.unknown_placeholders(shown) if session.masking else []
+    for warning in _warnings(changes, unknown):
         write(paragraph := word.add_paragraph(), [Piece("kept", _legible(warning))])
         for run in paragraph.runs:
             run.font.highlight_color = WD_COLOR_INDEX.YELLOW
     add_paragraphs(word, [Piece(part.kind, _legible(part.text)) for part in parts])
     word.add_heading("Provenance note", 2).paragraph_format.page_break_before = True
-    account = _account(session, opening, text, changes.unreached, unknown, len(record.firms))
+    account = _account(session, opening, text, changes.broken_off, unknown, len(record.firms))
     write(word.add_paragraph(), [Piece("kept", account)])
     _table(word, (1.5, 4.5), _facts(session, author))
     word.add_paragraph()
@@ -71,14 +72,13 @@ def _blank(session: Session, author: str) -> Document:
     return word
 
 
-def _warnings(clause: str, changes: Redline, unknown: Sequence[str]) -> Iterator[str]:
+def _warnings(changes: Redline, unknown: Sequence[str]) -> Iterator[str]:
     """What she must know before she uses the clause. The note is on a page that she may never turn to."""
-    if changes.unreached.strip():
-        clause = clause.removesuffix(changes.unplaced)
-        place = f"after “{_last_words(clause)}”" if clause.strip() else "before its first word"
-        yield f"Incomplete: the revision breaks off {place}. The rest is the earlier clause, unrevised."
+    if changes.broken_off:
+        yield "Incomplete: the revision broke off, so the clause below is the earlier one, unrevised."
     if unplaced := changes.unplaced.strip():
-        yield f"It is too early to tell what its last words replace, so they are left out: “{unplaced}”"
+        place = f" after “{_last_words(changes.parts[0].text)}”" if len(changes.parts) > 1 else ""
+        yield f"What the models wrote{place} is left out: “{unplaced}”"
     if unknown:
         yield f"Replace before use: {', '.join(unknown)}. No name or detail is known for such a placeholder."
 
@@ -88,7 +88,7 @@ def _last_words(text: str) -> str:
 
 
 def _account(
-    session: Session, opening: str, text: str, unreached: str, unknown: Sequence[str], firms: int
+    session: Session, opening: str, text: str, broken_off: bool, unknown: Sequence[str], firms: int
 ) -> str:
     """Which words this session generated. The others may have been pasted, or be a deleted draft's."""
     sentences = []
@@ -106,8 +106,8 @@ def _account(
         )
     else:
         sentences.append("No text was generated.")
-    if unreached.strip():
-        sentences.append("What follows the place where it breaks off is from the earlier clause, unrevised.")
+    if broken_off:
+        sentences.append("It is a revision that broke off, and none of its changes is in the clause.")
     if session.clause_start:
         read = "an instruction" if session.messages else "a precedent"
         sentences.append(f"The models also read {read}, which is not reproduced here.")

@@ -138,10 +138,9 @@ export class Draft {
   }
 
   async #showRedline(session, signal) {
-    const { parts, unreached, unplaced } = (session.redline = await loadRedline(this.#api, session, signal));
-    byId("unplaced").textContent = unplaced.trim() && `It is too early to tell what its last words replace, so Copy and Export leave out “${unplaced.trim()}”.`;
+    const { parts, broken_off, unreached } = (session.redline = await loadRedline(this.#api, session, signal));
     byId("redline").replaceChildren(...parts.map(({ kind, text }) => element(TAGS[kind], {}, text)));
-    [byId("unreached").textContent, byId("unreached-box").hidden] = [unreached.trim(), !unreached.trim()];
+    [byId("unreached").textContent, byId("unreached-box").hidden] = [unreached.trim(), !broken_off];
     pointOut(session, byId("clause"), byId("made-up"), byId("unreached"));
     Object.assign(byId("redline-box"), { hidden: false, open: true });
     if (getSelection().isCollapsed) scrollTo(0, 0);
@@ -226,7 +225,8 @@ export class Draft {
     await navigator.clipboard.writeText(redline ? wholeClause(redline) : byId("clause").textContent).catch(() => {
       throw new Error("This browser did not let the page copy. Select the text instead.");
     });
-    say(this.#problem, "Copied to the clipboard.", "good");
+    if (redline.broken_off) say(this.#problem, "Copied the earlier clause, since the revision is not finished.", "wait");
+    else say(this.#problem, "Copied to the clipboard.", "good");
   }
 
   async #export(session) {
