@@ -101,6 +101,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [metrics](metrics.md) | The accepting gateway times a session | Yes |
 | [usage](usage.md) | An ending inserts an entry, which gateways add up | Yes |
 | [waiting](waiting.md) | White space keeps requests alive, and one that is sent again takes over its sessions | Yes |
+| [short-rows](short-rows.md) | Every row of a sheet has all its cells, or the sheet is refused | Yes |
 | [batches](batches.md) | Session ids that spell their file and line make each line run once | Yes |
 | [shares](shares.md) | Users share a gateway's time and memory | Yes |
 | [responses](responses.md) | The Responses API has one event for each token, so it resumes anywhere | Yes |

@@ -38,7 +38,7 @@ def rows(path: Path) -> list[dict[str, str]]:
         ("a.csv", 'prompt\nThe Tenant shall pay, in advance,\n"""Énergie"" means"\n'),
         (
             "a.csv",
-            'Leases;;\n\nBy; Prompt ;\nAda;The Tenant shall pay, in advance,;\n;;\n;"""Énergie"" means"',
+            'Leases;;\n\nBy; Prompt ;\nAda;The Tenant shall pay, in advance,;\n;;\n;"""Énergie"" means";',
         ),
         ("A.TSV", 'id\tprompt\r1\tThe Tenant shall pay, in advance,\r2\t"""Énergie"" means"\r'),
     ],

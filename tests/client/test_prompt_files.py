@@ -1,5 +1,6 @@
 """Files of prompts are read as their authors meant, or refused before anything is sent."""
 
+import itertools
 from pathlib import Path
 
 import docx
@@ -32,8 +33,6 @@ ROWS = f'id,prompt,matter\r\n1,{FIRST},Loft\r\n2,"{SECOND}",Loft\r\n'
         ("a.csv", f"```csv\nprompt\n{FIRST}\n{SECOND}\n```\n"),
         ("a.csv", f"Here they are:\r\n\r\n~~~\r\n{ROWS}~~~\r\n\r\n"),
         ("a.csv", f'```\nprompt,id\n{FIRST},1\n"{SECOND}",2\n```,\n'),
-        ("a.csv", f'prompt,matter,notes\n{FIRST}\n"{SECOND}",Loft\n'),
-        ("a.csv", f'id,prompt,matter\nA-1,{FIRST}\nA-2,"{SECOND}"\n'),
         ("a.csv", f"prompt\r\r\n{FIRST}\r\r\n{SECOND}\r\r\n"),
         ("a.txt", f"```text\n{FIRST}\n{SECOND}\n```"),
         ("a.txt", f"\n```\n{FIRST}\n\n{SECOND}\n```\n"),
@@ -78,20 +77,18 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
         ("a.csv", "prompt, matter\nIf late, the Buyer shall\n", "line 2: the prompt may go on"),
         ("a.csv", "prompt,matter\nThe Buyer shall,Loft\n\nAsk Ada Quill for more.\n", "line 4: fewer cells"),
         ("a.csv", "prompt\nThe Buyer\nThe Seller\n\nAsk Ada Quill for more.\n", "line 5 stands apart"),
-        pytest.param(
-            *("a.csv", "prompt\nThe Buyer\nThe Seller\nAsk Ada Quill for more.\n", "line 4"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="WRONG-83: it looks just like a prompt"
-            ),
-        ),
-        ("a.csv", "id,prompt,matter\n1,The Buyer\nshall pay,Quill\n", "line 3: fewer cells"),
+        ("a.csv", "id,prompt,matter\n1,The Buyer\nshall pay,Quill\n", r"line 2: fewer cells .*\(2 of 3\)"),
+        ("a.csv", "id,prompt,client\n1,As in clause\n12.3,Quill\n", "line 2: fewer cells"),
+        ("a.csv", "id,prompt,client,,\n7,The Lessee\nrepairs,Quill,,\n", "line 2: fewer cells"),
+        ("a.csv", "prompt,seat,matter\nThe Lessee,Roe\nElm Yard\nLeeds,Barn\n", "line 2: fewer cells"),
+        ("a.csv", "prompt,matter\nThe Buyer shall,Loft\nAsk Ada Quill for more.\n", "line 3: fewer cells"),
         ("a.tsv", "id\tprompt\tclient\nThe Buyer shall\tQuill\n", "line 2: fewer cells"),
         ("a.csv", "matter,prompt,client\nLoft,The Buyer\nshall,Quill\n", "line 2: fewer cells"),
         ("a.txt", "| id | prompt | client |\n1 | The Buyer shall | Quill |\n", "line 2: fewer cells"),
         ("a.txt", "| id | prompt | client |\n| The Buyer shall | Quill |\n", "line 2: fewer cells"),
-        ("a.csv", "id,prompt,client,\n1,The Buyer\nshall pay,Quill,\n", "line 3: fewer cells"),
-        ("a.csv", "prompt,matter\nThe Buyer shall,Reed v\nQuill\n", "lines 2 and 3 may be one row"),
-        ("a.csv", "prompt,matter\nThe Buyer\nshall,Loft\n", "lines 2 and 3 may be one row"),
+        ("a.csv", "id,prompt,client,\n1,The Buyer\nshall pay,Quill,\n", "line 2: fewer cells"),
+        ("a.csv", "prompt,matter\nThe Buyer shall,Reed v\nQuill\n", "line 3: fewer cells"),
+        ("a.csv", "prompt,matter\nThe Buyer\nshall,Loft\n", "line 2: fewer cells"),
         ("a.txt", "Ada Quill    The Buyer shall\n", "lined up with spaces"),
         ("a.txt", "Client  Prompt\nQuills  The Buyer shall\n", "lined up with spaces"),
         ("a.txt", "Prompts\n\nThe Buyer\nshall\n\nThe Seller\nshall\n", "lines or paragraphs"),
@@ -106,6 +103,17 @@ def test_only_the_column_of_prompts_is_sent(tmp_path: Path, name: str, content: 
 def test_no_column_or_line_is_guessed(tmp_path: Path, name: str, content: str, cause: str) -> None:
     with pytest.raises(Explained, match=cause):
         read(tmp_path / name, content)
+
+
+@pytest.mark.parametrize("end", ["", ",", ",,"])
+@pytest.mark.parametrize("titles", [*itertools.permutations(["id", "prompt", "client"])], ids=",".join)
+def test_a_row_with_a_line_break_anywhere_is_refused(tmp_path: Path, titles: list[str], end: str) -> None:
+    cells = {"id": "A-1", "prompt": "Rent 12", "client": "Ada Quill"}
+    header, row = ",".join(titles) + end, ",".join(map(cells.__getitem__, titles)) + end
+    assert [each.text for each in read(tmp_path / "a.csv", f"{header}\n{row}\n")] == ["Rent 12"]
+    for first, second in itertools.combinations_with_replacement(range(1, len(row) - len(end)), 2):
+        with pytest.raises(Explained, match=r"line [234]: (fewer cells|the prompt is empty)"):
+            read(tmp_path / "a.csv", f"{header}\n{row[:first]}\n{row[first:second]}\n{row[second:]}\n")
 
 
 @pytest.mark.parametrize("name", ["a.md", "a.docx"])

@@ -173,7 +173,7 @@ def _sheet(path: Path, text: str, header: Header, note: Note) -> Iterator[NamedP
         if title and not column:
             note(f'{path}: the column "{" ".join(title.split())}" is not used')
     for line, row in rows_under(header, text):
-        if not row.get("prompt"):
+        if not row["prompt"]:
             raise SheetError(f"line {line}: the prompt is empty; fill it in or delete the line")
         name = row.get("id") or str(len(seen) + 1)
         if seen.setdefault(name, line) != line:

@@ -21,8 +21,10 @@ _IN_PROSE = ",;"
 _COLUMNS = {"prompt": "prompt", "prompts": "prompt", "id": "id", "custom_id": "id", "matter": "matter"}
 _SEPARATOR = re.compile(r"\t|\||;\S|,[^\s\d\"'\u2019\u201d]|\D,\d|,\"\w")
 """One that prose does not have."""
-_ID = re.compile(r"\S*\d\S*")
-_MAKE_WHOLE = "put a text that has a line break in quotes, and give each row its empty cells too"
+_MAKE_WHOLE = (
+    "put a text that has a line break in quotes, give each row its empty cells too, "
+    "and delete any line that is no row"
+)
 _HEADER_WITHIN = 100
 """Rows."""
 
@@ -82,10 +84,8 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
     """Each row's line, and its cells by their columns' meanings."""
     titled, fence = [at for at, title in enumerate(header.titles) if title], 0
     lines = list(io.StringIO(text, newline=""))
-    above: _Record | None = None
-    is_packed = False  # Whether any row has stood right under another.
-    for row in _records(text, header.delimiter, header.line, strict=True):
-        line, cells, source = row
+    has_rows = is_packed = False  # The last says whether any row has stood right under another.
+    for line, cells, source in _records(text, header.delimiter, header.line, strict=True):
         if not any(cells) or cells == header.titles or TABLE_RULE.fullmatch(source.strip()):
             continue
         if fence:
@@ -104,38 +104,16 @@ def rows_under(header: Header, text: str) -> Iterator[tuple[int, dict[str, str]]
             raise SheetError(f"line {line}: more cells than titles; {fix}")
         if cut := _cut_cell(header, source):
             raise SheetError(f'line {line}: {cut} may go on after its "{header.delimiter}"; put it in quotes')
-        if not lines[line - 2].strip():  # as above a chat's last words
+        if len(cells) < len(header.titles):  # Nothing shows which it lacks, or which cell is the prompt.
+            counts = f"{len(cells)} of {len(header.titles)}"
+            raise SheetError(f"line {line}: fewer cells than titles ({counts}); {_MAKE_WHOLE}")
+        if lines[line - 2].strip():
+            is_packed = has_rows
+        elif is_bare and is_packed:  # as a chat's last words do
             fix = "delete any text that is no prompt, or the blank line above it"
-            if len(cells) == 1 <= titled[-1]:
-                raise SheetError(f"line {line}: fewer cells than titles; {fix}")
-            if is_bare and is_packed:
-                raise SheetError(f"line {line} stands apart from the prompts; {fix}")
-        elif above:
-            is_packed = True
-            if _may_be_halves(header, above, row):
-                raise SheetError(f"lines {above.line} and {line} may be one row; {_MAKE_WHOLE}")
-        if _may_be_shifted(header, cells):
-            raise SheetError(f"line {line}: fewer cells than titles; {_MAKE_WHOLE}")
-        above = row
-        yield line, dict(zip(header.columns, cells, strict=False))
-
-
-def _may_be_shifted(header: Header, cells: list[str]) -> bool:
-    """A short row may lack its first cells, unless those before its prompt are plainly in their places."""
-    closed = not header.titles[-1] and not cells[-1] and len(cells) < len(header.titles)
-    lacking = header.titles[len(cells) - closed :]  # What follows a closing delimiter is no cell.
-    before = zip(header.titles, header.columns[: header.columns.index("prompt")], cells, strict=False)
-    return bool(lacking) and any(
-        (any(lacking) and not (column == "id" and _ID.fullmatch(cell))) if title else cell
-        for title, column, cell in before
-    )
-
-
-def _may_be_halves(header: Header, upper: _Record, lower: _Record) -> bool:
-    """Whether two rows that open with their prompts make just one whole row."""
-    is_quoted = upper.source.rstrip().endswith('"') or lower.source.lstrip().startswith('"')
-    fits = len(upper.cells) + len(lower.cells) - 1 == len(header.titles)
-    return fits and not is_quoted and header.columns[0] == "prompt" and any(header.titles[1:])
+            raise SheetError(f"line {line} stands apart from the prompts; {fix}")
+        has_rows = True
+        yield line, dict(zip(header.columns, cells, strict=True))
 
 
 def _cut_cell(header: Header, source: str) -> str:
