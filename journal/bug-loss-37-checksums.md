@@ -21,7 +21,9 @@ An append takes 47 µs of the writer's time, where it took 24 (one run each, on 
 The first try made things worse: beside such a trigger, every update makes all generated columns anew, so a changed date blessed a damaged precedent. On those servers triggers now make the values' checksums too.
 An append took 76 µs where it took 50 (medians of one run each, on a busy machine). `hash_record` needs PostgreSQL 14.
 
-**Still open.**
+[Such a server is now refused](page-checksums.md), and that code and its tests are gone.
+
+**Still open then.**
 
 - On such a server, nothing holds an index against its table. `amcheck` would need an administrator. A store that is dumped from a server with checksums of pages into one without gets no triggers.
 - Timings, usage that is not yet summed, and the lists of expiries, undeletions and erasures have no checksum. Nor have a session's references to its Hides and chunks. A changed reference to Hides is named as a loss, which no repair mends.

@@ -1,6 +1,6 @@
 # STOP-91: one bit in a row's key defeats the repair
 
-**Found by** a tester, a model, who flipped 158 single bits in a PostgreSQL without checksums of pages. **Partly fixed.**
+**Found by** a tester, a model, who flipped 158 single bits in a PostgreSQL without checksums of pages. **Partly fixed, and then [ended with the refusal of such a server](page-checksums.md).**
 
 **How it showed.** A result's id became one that no row has. The repair named it as lost and advised `--write-off`, which erased the batch's result file. When it became its neighbour's instead, every repair failed with "could not create unique index".
 

@@ -41,7 +41,7 @@ class Server:
         if self._primary:
             self._run("pg_basebackup", "-D", self._data, "-RN", "-c", "fast", *self._primary._login())
         else:
-            self._run("initdb", "-D", self._data, "-U", "boss", "-E", "UTF8", "--no-locale", "--no-sync")
+            self._run("initdb", "-D", self._data, "-U", "boss", "-E", "UTF8", "--no-locale", "-k", "-N")
         self.start()
         if not self._primary:
             self.sql(
@@ -85,6 +85,20 @@ class Server:
         with file.open("r+b") as disk:
             disk.seek(8192 * page)
             disk.write(bytes(8192))
+        self.start()
+
+    def checksums(self, *, on: bool) -> None:
+        self._run("pg_ctl", "stop", "-D", self._data, "-m", "fast")
+        self._run("pg_checksums", "--enable" if on else "--disable", "-N", "-D", self._data)
+        self.start()
+
+    def change(self, relation: str, old: bytes, new: bytes) -> None:
+        """Changes bytes on the disk, and starts the server again."""
+        file = self._data / self.sql(f"SELECT pg_relation_filepath('{relation}')").strip()
+        self._run("pg_ctl", "stop", "-D", self._data, "-m", "fast")
+        content = file.read_bytes()
+        assert old in content
+        file.write_bytes(content.replace(old, new))
         self.start()
 
     def promote(self) -> None:

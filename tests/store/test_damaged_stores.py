@@ -16,6 +16,7 @@ from enbanc.store import Damaged, Store, StoreError, open_store
 from enbanc.store.backup import backups
 from enbanc.store.database import DropTrigger, Reader, closing
 from enbanc.store.integrity import repair
+from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
@@ -98,21 +99,48 @@ async def test_a_changed_value_is_neither_served_nor_copied_nor_dropped_without_
 
 
 @pytest.mark.heavy
-async def test_a_bit_that_flips_in_postgres_is_neither_served_nor_copied(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("relation", "old", "new"),
+    [
+        ("precedents", b"Rent is 100", b"Rent is 900"),
+        ("users", b"firm-00", b"firm-01"),
+        ("documents", b"note-3", b"note-2"),
+        ("documents_pkey", b"note-3", b"note-2"),
+    ],
+    ids=["value", "label", "into its neighbour's key", "index"],
+)
+async def test_a_bit_that_flips_in_postgres_is_neither_served_nor_copied(
+    tmp_path: Path, relation: str, old: bytes, new: bytes
+) -> None:
+    async def questions(store: Store) -> list[object]:
+        asking = (
+            store.precedents.get(precedent.id),
+            store.accounts.authenticate(key),
+            store.registry.get("note-3"),
+        )
+        return await asyncio.gather(*asking, return_exceptions=True)
+
     with Server() as server:
         async with await open_store(address := server.address()) as store:
             precedent = await store.precedents.publish("Lease", " " * 200 + "The Rent is 100")
+            key = await store.accounts.add_key((await store.accounts.add_user("Ann", "firm-00")).id)
+            for name in "note-2", "note-3":
+                await store.registry.put(name, name.encode().upper())
             await backups.back_up(address, nightly := tmp_path / "nightly")
-            place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.precedents')").split()[-1]
-            server.crash()
-            file = server.root / "data" / place
-            file.write_bytes(file.read_bytes().replace(b"Rent is 100", b"Rent is 900"))
-            server.start()
-            for use in store.precedents.get(precedent.id), backups.back_up(address, nightly):
+            right, good = await questions(store), nightly.read_bytes()
+            server.change(f"enbanc.{relation}", old, new)
+            assert all(
+                isinstance(x, Damaged) or x == y for x, y in zip(await questions(store), right, strict=True)
+            )
+            assert await repair.check(address)
+            if relation in layout(MIGRATIONS):
                 with pytest.raises(Damaged):
-                    await use
-            assert await repair.merge(address, nightly) == (1, [])
-            assert await store.precedents.get(precedent.id) == precedent
+                    await backups.back_up(address, nightly)
+                assert nightly.read_bytes() == good
+                server.sql("SET zero_damaged_pages = on", f"VACUUM FULL enbanc.{relation}")
+            await repair.merge(address, None)
+            assert (await repair.merge(address, nightly)).missing == []
+            assert await questions(store) == right
 
 
 async def test_an_upgrade_gives_no_checksum_to_a_value_whose_end_is_blank(tmp_path: Path) -> None:
@@ -195,17 +223,6 @@ async def test_a_lost_trigger_is_named_and_makes_no_deletion_a_lie(
     async with await open_store(new) as restored:
         assert await restored.files.get(FILE) is None
         assert not await restored.database.read("SELECT 1 FROM file_pieces")
-
-
-@pytest.mark.heavy
-@pytest.mark.parametrize("address", ["own"], indirect=True)
-async def test_a_lost_trigger_that_makes_checksums_is_named(store: Store, address: str) -> None:
-    if await store.database.read("SELECT 1 WHERE current_setting('data_checksums') = 'on'"):
-        pytest.skip("this server needs none")
-    await store.database.define(["DROP TRIGGER make_files_checksum ON files"])
-    assert await repair.check(address) == [("database", "trigger make_files_checksum")]
-    with pytest.raises(Damaged, match="make_files_checksum"):
-        await open_store(address)
 
 
 def after_a_crash(store: Path, folder: Path, flipped: int | None) -> Path:
@@ -314,69 +331,6 @@ async def test_a_restore_names_what_its_backup_lacks(store: Store, address: str,
     assert tables == {loss.kind for loss in await repair.check(new)}
     assert re.findall("Lost: (.*)", done.stdout) == list(map(str, await repair.check(new)))
     assert done.returncode == 1
-
-
-@pytest.mark.heavy
-async def test_a_bit_that_flips_in_a_label_is_seen_on_any_postgres(tmp_path: Path) -> None:
-    with Server() as server:
-        async with await open_store(server.address()) as store:
-            user = await store.accounts.add_user("Ann", "firm-00")
-            key = await store.accounts.add_key(user.id)
-            await store.precedents.publish("Lease", "The Rent is 100")
-        await backups.back_up(server.address(), tmp_path / "backup")
-        flips = {"users": (b"firm-00", b"firm-01"), "precedents": (b"is 100", b"is 900")}
-        places = [server.sql("CHECKPOINT", f"SELECT pg_relation_filepath('enbanc.{x}')") for x in flips]
-        server.crash()
-        for place, flip in zip(places, flips.values(), strict=True):
-            file = server.root / "data" / place.split()[-1]
-            file.write_bytes(file.read_bytes().replace(*flip))
-        server.start()
-        async with await open_store(server.address()) as store:
-            with pytest.raises(Damaged):
-                await store.accounts.authenticate(key)
-            await store.database.write("UPDATE users SET name = 'Anne'")  # No write blesses the damage.
-            await store.database.write("UPDATE precedents SET created_at = 1")
-            assert {loss.kind for loss in await repair.check(server.address())} == set(flips)
-            assert (await repair.merge(server.address(), tmp_path / "backup")).missing == []
-            ann = await store.accounts.authenticate(key)
-            assert (ann.name, ann.firm) == ("Anne", "firm-00")
-
-
-@pytest.mark.heavy
-async def test_a_bit_that_flips_in_a_rows_header_is_seen_on_any_postgres(tmp_path: Path) -> None:
-    """It lowers the count of columns, so that the last ones, with the checksums, are not read."""
-    with Server() as server:
-        async with await open_store(server.address()) as store:
-            name = (await store.precedents.publish("Lease", "The Rent is 100")).id
-        await backups.back_up(server.address(), tmp_path / "backup")
-        place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.precedents')")
-        server.crash()
-        page = bytearray((file := server.root / "data" / place.split()[-1]).read_bytes())
-        count = (int.from_bytes(page[24:26], "little") & 0x7FFF) + 18  # by the first row's pointer
-        page[count] &= page[count] - 1
-        file.write_bytes(page)
-        server.start()
-        assert await repair.check(server.address()) == [("precedents", name)]
-        assert await repair.merge(server.address(), tmp_path / "backup") == (1, [])
-
-
-@pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=StoreError, reason="STOP-91: its index is rebuilt over both rows")
-async def test_a_key_that_flips_into_its_neighbours_is_repaired(tmp_path: Path) -> None:
-    with Server() as server:
-        async with await open_store(server.address()) as store:
-            for name in "note-2", "note-3":
-                await store.registry.put(name, name.encode().upper())
-        await backups.back_up(server.address(), tmp_path / "backup")
-        place = server.sql("CHECKPOINT", "SELECT pg_relation_filepath('enbanc.documents')")
-        server.crash()
-        file = server.root / "data" / place.split()[-1]
-        file.write_bytes(file.read_bytes().replace(b"note-3", b"note-2"))
-        server.start()
-        assert await repair.check(server.address())
-        assert (await repair.merge(server.address(), tmp_path / "backup")).missing == []
-        async with await open_store(server.address()) as store:
-            assert [await store.registry.get(name) for name in ("note-2", "note-3")] == [b"NOTE-2", b"NOTE-3"]
 
 
 @pytest.mark.parametrize("address", ["sqlite"], indirect=True)

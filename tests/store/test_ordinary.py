@@ -183,6 +183,13 @@ async def test_a_server_that_can_lose_a_commit_is_refused(server: Server) -> Non
 
 
 @heavy
+async def test_a_server_without_checksums_of_its_pages_is_refused(server: Server) -> None:
+    server.checksums(on=False)
+    assert "data_checksums = off" in await refusal(server.address())
+    assert server.sql("SELECT to_regnamespace('enbanc')").strip() == ""
+
+
+@heavy
 async def test_a_crash_loses_no_commit_whatever_the_servers_defaults(server: Server) -> None:
     def crash() -> None:
         server.crash()

@@ -19,7 +19,7 @@ from enbanc.replica.health.fitness import problems
 from enbanc.replica.health.status import Status, discover
 from enbanc.replica.integrity import outcomes
 from enbanc.replica.node import run
-from enbanc.store import StoreError
+from enbanc.store import Damaged, StoreError
 from enbanc.store.address import is_replicated
 from enbanc.store.backup import backups
 from enbanc.store.backup.stamps import when
@@ -219,7 +219,10 @@ def repair_(
     if is_replicated(store):
         typer.echo("Waiting for the primary to check the store and search its archive.")
         searched = tidily(repair_from_archive(store))
-    merges = [tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
+    try:
+        merges = [tidily(repair.merge(store, copy)) for copy in [None, *(copies or ())]]
+    except Damaged as error:
+        raise Damaged(f"{error}. A repair cannot get past that: see docs/backups.md#repair") from None
     typer.echo(f"Losses made good: {sum(each.restored for each in merges):,}.")
     missing = merges[-1].missing
     if missing and not searched:

@@ -1,14 +1,14 @@
-"""A stored checksum beside every text and blob of content, and one of the rest of its row.
+"""A stored checksum beside every text and blob of content, and on SQLite one of the rest of its row.
 
 SQLite keeps the end of a long row on pages of its own, and reads a blank last one as zeros. PostgreSQL may
 piece a long value together from another's. The database makes a checksum whenever it writes the value. Every
 read goes through `checked`, and so does a write that builds on the old value, so no damage gets a new one.
 On SQLite the checksum is an ordinary column, so an INSERT must name its columns.
 
-A PostgreSQL that has checksums of whole pages needs none of the rest of a row, and leaves that NULL.
+PostgreSQL must have checksums of whole pages, so it has no `row_checksum`, and no row of it is `flawed`.
 """
 
-from enbanc.store.database import on_postgres, on_sqlite
+from enbanc.store.database import on_sqlite, true_on_sqlite_if
 
 CHECKED = {
     "sessions": ("request",),
@@ -26,6 +26,8 @@ CHECKED = {
 
 A later schema that checks more must leave the steps of version 8 as they are.
 """
+NEVER_IN_PIECES = "live"
+"""Its value is short, so on PostgreSQL the page's checksum does. Its own cost a third of each append."""
 _SCHEDULED = "owner epoch count dropped finish_reason failure cached tier warm unread tag"
 FIELDS = {
     "users": "id name firm admin email issuer",
@@ -67,20 +69,19 @@ def row_sum(table: str, row: str) -> str:
     """SQL for what `row_checksum` should be. SQLite's versions spell a float differently as text."""
     fields = [f"{row}.{name}" for name in FIELDS[table].split()]
     values = (f"{x} + 0.0" if x.endswith(("_at", "dropped")) else f"CAST({x} AS BLOB)" for x in fields)
-    hashed = f"hash_record(ROW({', '.join(fields)}))::bigint"
-    return on_sqlite(f"sum_of({', '.join(values)})") + on_postgres(hashed)
+    return f"sum_of({', '.join(values)})"
 
 
 def flawed(table: str, alias: str = "") -> str:
     """SQL for whether one of a row's `FIELDS` is not as it was written."""
     row = alias or table
-    return f"({row}.row_checksum IS NOT NULL AND {row}.row_checksum <> {row_sum(table, row)})"
+    return true_on_sqlite_if(f"{row}.row_checksum <> {row_sum(table, row)}")
 
 
 def stray(table: str) -> str:
     """SQL for whether a row is one whose key has changed, and which is back under its right key."""
     twin = f"SELECT 1 FROM {table} AS twin WHERE twin.row_checksum = {table}.row_checksum"
-    return f"({flawed(table)} AND EXISTS ({twin} AND NOT {flawed(table, 'twin')}))"
+    return true_on_sqlite_if(f"{flawed(table)} AND EXISTS ({twin} AND NOT {flawed(table, 'twin')})")
 
 
 def unsound(table: str, *columns: str, alias: str = "") -> str:
@@ -91,6 +92,8 @@ def unsound(table: str, *columns: str, alias: str = "") -> str:
         for column in CHECKED.get(table, ())
         if column in columns or not columns
     ]
+    if table == NEVER_IN_PIECES:
+        tests = [true_on_sqlite_if(each) for each in tests]
     return f"(({' OR '.join([*tests, flawed(table, row)])}) IS TRUE)"
 
 
@@ -106,5 +109,4 @@ def checked(table: str, column: str, alias: str = "") -> str:
 def summed_anew(table: str) -> str:
     """Ends the assignments of an UPDATE of a row that is known to be right."""
     made = [f", {checksum_column(table, x)} = {{checksum}}({x})" for x in CHECKED.get(table, ())]
-    row = f"CASE WHEN row_checksum IS NOT NULL THEN {row_sum(table, table)} END"
-    return f", row_checksum = {row} {on_sqlite(''.join(made))}"
+    return on_sqlite(f", row_checksum = {row_sum(table, table)}{''.join(made)}")

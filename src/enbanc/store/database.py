@@ -111,9 +111,9 @@ def on_sqlite(sql: str) -> str:
     return f"/*sqlite {sql} sqlite*/"
 
 
-def on_postgres(sql: str) -> str:
-    """A part of a statement that is only a comment to SQLite."""
-    return f"/*postgres {sql} postgres*/"
+def true_on_sqlite_if(condition: str) -> str:
+    """A condition that is always false on PostgreSQL."""
+    return f"({on_sqlite(f'{condition} OR')} FALSE)"
 
 
 def rechecked(condition: str) -> str:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from enbanc.store.backup.stamps import column_names, first_readable, table_names
+from enbanc.store.checksums import NEVER_IN_PIECES
 from enbanc.store.database import Conversion, Database, Migration, Reader, Step
 from enbanc.store.errors import Damaged, StoreError, Unavailable
 from enbanc.store.layout import layout
@@ -54,8 +55,7 @@ async def _version_by_columns(database: Reader, migrations: Sequence[Migration])
         return 0
     for found in range(len(migrations), 0, -1):
         tables = layout(migrations[:found]).values()
-        if columns >= {
-            f"{x.name}.{y}" for x in tables for y in [*x.columns, *["checksum"] * bool(x.checked)]
-        }:
+        summed = {f"{x.name}.checksum" for x in tables if x.checked and x.name != NEVER_IN_PIECES}
+        if columns >= {f"{x.name}.{y}" for x in tables for y in x.columns} | summed:
             return found
     raise Damaged("the store has lost its schema's version")

@@ -17,9 +17,6 @@ _INDEXES = """
            coalesce(pg_get_expr(indpred, indrelid), 'TRUE')
     FROM pg_index JOIN pg_class ON pg_class.oid = indrelid
     WHERE indisvalid AND relnamespace = to_regnamespace('enbanc')"""
-_MAKERS = """SELECT proname::text FROM pg_proc
-             WHERE proname >= 'make_' AND proname < 'make`' AND pronamespace = to_regnamespace('enbanc')"""
-"""The functions that make checksums on a server with none of its pages. Each has a trigger of its name."""
 
 
 async def lost_triggers(database: Reader) -> list[str]:
@@ -64,7 +61,5 @@ async def _lost(database: Reader, kind: str) -> list[str]:
             wanted["triggers"][step.name] = isinstance(step, Trigger)
         elif isinstance(step, str) and (index := _INDEX.match(step)):
             wanted["indexes"][index[2]] = index[1] == "CREATE"
-    if dialect == "postgres" and kind == "triggers":
-        wanted[kind] |= {name: True for (name,) in await database.read(_MAKERS)}
     present = {name for (name,) in await database.read(f"SELECT name FROM {{{kind}}} AS found")}
     return [name for name, stands in wanted[kind].items() if stands and name not in present]

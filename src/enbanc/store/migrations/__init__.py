@@ -17,6 +17,7 @@ from enbanc.store.migrations import (
     installation,
     inventory,
     live_firm,
+    page_checksums,
     prefix_cache,
     queue,
     restoring,
@@ -61,5 +62,6 @@ MIGRATIONS: Sequence[Migration] = (
         *live_firm.STEPS,
         *row_checksums.STEPS,
     ),
+    (*page_checksums.STEPS,),
     # The next one goes above this line.
 )

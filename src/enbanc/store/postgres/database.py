@@ -424,7 +424,6 @@ def _translate(sql: str, arguments: int, batch_columns: str) -> str:
     columns = [column.split() for column in batch_columns.format(**_DIALECT).split(",") if column]
     arrays = ", ".join(f"${n}::{kind}[]" for n, (_, kind) in enumerate(columns, arguments + 1))
     names = ", ".join(name for name, _ in columns)
-    sql = sql.replace("/*postgres", "").replace("postgres*/", "")
     return sql.format(batch=f"unnest({arrays}) AS batch ({names})", **_DIALECT)
 
 
@@ -437,5 +436,6 @@ def _definition(statement: Definition) -> str:
         return f"DROP FUNCTION {statement.name} CASCADE"
     name, after, when, body = statement
     return f"""
-        CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body} RETURN NULL; END $$;
-        CREATE TRIGGER {name} AFTER {after} FOR EACH ROW WHEN ({when}) EXECUTE FUNCTION {name}()"""
+        CREATE OR REPLACE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN {body} RETURN NULL; END $$;
+        CREATE OR REPLACE TRIGGER {name} AFTER {after} FOR EACH ROW WHEN ({when}) EXECUTE FUNCTION {name}()"""

@@ -10,6 +10,7 @@ import asyncpg
 from enbanc.store.postgres import libpq, standbys
 from enbanc.store.postgres.servers import Connection, Nodes, Unfit, connect, fetch, glance
 
+_OLDEST = 14
 _CONNECT_S = 10.0
 _UNUSED_S = 20
 """The server then ends a connection. Behind a relay, it has no other way to learn that we gave one up."""
@@ -28,6 +29,7 @@ _REQUIRED = {
     "fsync": ("on", "a power cut could lose commits"),
     "full_page_writes": ("on", "a power cut could tear pages"),
     "synchronous_commit": ("on", "a crash could lose commits"),
+    "data_checksums": ("on", "a flipped bit could change an answer (see docs/own-database.md#checksums)"),
     "server_encoding": ("UTF8", "some text could not be stored"),
 }
 _IS_OURS = "(SELECT source = 'client' FROM pg_settings WHERE name = 'search_path')"
@@ -38,7 +40,7 @@ _SURVEY = f"SELECT has_table_privilege('pg_stat_activity', 'SELECT'), {_IS_OURS}
 _TIMEOUTS = """SELECT count(set_config(
         name, CASE name WHEN 'transaction_timeout' THEN '0' ELSE '{}s' END, false))
     FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')"""
-"""They came with PostgreSQL 14 and 17, and an earlier server would refuse a connection that named them."""
+"""The second came with PostgreSQL 17, and an earlier server would refuse a connection that named it."""
 _ABANDONED_S = 150
 """Longer than any node waits for a statement that has values."""
 _END_ABANDONED = """SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
@@ -68,7 +70,7 @@ class OrdinaryServers(Nodes):
         connection = await self._connect(self._hosts[node])
         try:
             sees_activity, *settings = await glance(connection, _SURVEY, self._timeout_s)
-            self._judge(*settings)
+            self._judge(connection.get_server_version().major, *settings)
             await glance(connection, _TIMEOUTS.format(_UNUSED_S), self._timeout_s)
             if sees_activity and time.monotonic() >= self._sweep_at:  # A dial may hold a coordinator's place.
                 self._sweep_at = time.monotonic() + _ABANDONED_S / 10
@@ -119,9 +121,11 @@ class OrdinaryServers(Nodes):
         if risk := standbys.risk(self._promotes, synchronous, *senders):
             raise Unfit(risk)
 
-    def _judge(self, is_ours: bool, *settings: object) -> None:
+    def _judge(self, version: int, is_ours: bool, *settings: object) -> None:
         if not is_ours:
             raise Unfit(_POOLER)
+        if version < _OLDEST:
+            raise Unfit(f"PostgreSQL {version} is too old: enbanc needs {_OLDEST}")
         for found, (name, (wanted, risk)) in zip(settings, _REQUIRED.items(), strict=True):
             if found != wanted:
                 raise Unfit(f"PostgreSQL has {name} = {found}, so {risk}: it must be {wanted}")
