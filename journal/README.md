@@ -95,6 +95,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | Entry | Decides | Still so? |
 | --- | --- | --- |
 | [streams](streams.md) | aiohttp serves streams from one list for each session | Yes |
+| [whole-conversations](whole-conversations.md) | A tagged rendering shows that the template keeps every message | Yes |
 | [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
 | [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | Yes |
 | [slow-drafts](slow-drafts.md) | Sessions' accounts and the status come from the same samples | Yes |

@@ -45,7 +45,7 @@ class Archive:
         for member in rig.roster.members * registered:
             await Trust(store, None).pin(member.firm, 0, member.model, "probe")
         request = SessionRequest(prompt=prompt, seed=1, max_tokens=COUNT, ignore_eos=True, **fields)
-        tokens, settings = resolve(request, rig.roster, tokenizer.encode, chat=tokenizer.encode_messages)
+        tokens, settings = resolve(request, rig.roster, tokenizer.encode, chat=tokenizer)
         self.new = NewSession(
             user="ada",
             roster=rig.roster.id,

@@ -78,7 +78,7 @@ def main(
             if request.seed is None and request.temperature != 0:
                 raise ValueError("seed is required: use the one that the session reports")
             roster, models, tokenizer = panel(request.roster or "current")
-            prompt, settings = resolve(request, roster, tokenizer.encode, chat=tokenizer.encode_messages)
+            prompt, settings = resolve(request, roster, tokenizer.encode, chat=tokenizer)
         except ValueError as error:
             fault = ConfigError(f"{requests.name}, line {number}: {error}")
             break

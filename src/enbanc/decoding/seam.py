@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from enbanc.domain.settings import SEAM_RULE, Settings
+from enbanc.domain.settings import CHAT_RULE, SEAM_RULE, Settings
 
 REDRAWS = 8
 _SEEDS = 2**53
@@ -18,7 +18,9 @@ _SEEDS = 2**53
 
 def has_seam(settings: Settings, done: int) -> bool:
     """Whether the token after `done` written ones goes by this module."""
-    return settings.rule == SEAM_RULE and not done
+    return not done and (
+        settings.rule == SEAM_RULE or (settings.rule == CHAT_RULE and settings.space_in_prompt)
+    )
 
 
 def redrawn(settings: Settings, redraws: int) -> Settings:

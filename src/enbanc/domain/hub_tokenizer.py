@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from enbanc.domain.conversation import ChatFormat
 from enbanc.domain.tokenizer import SAMPLE, Split, Tokenizer, fallback_piece, fingerprint_of
 from enbanc.domain.turn import TemplateKwargs, Turn, today
 
@@ -156,6 +157,7 @@ class HubTokenizer(Tokenizer):
             for added in self._model.get_added_tokens_decoder().values()
         )
         self._chat = _Chat(self._model, self.pieces, packed) if packed.template else None
+        self.chat_format = self._chat.format if self._chat else None
 
     def _split(self, text: str) -> list[int]:
         return _ids(self._model, text)
@@ -198,6 +200,7 @@ class _Chat:
 
         self._pieces = pieces
         self._template = Template(packed.template, packed.names, packed.rendering)
+        self.format = ChatFormat(self._template)
         self._own_characters = set(packed.template).union(*packed.names.values())
         added = model.get_added_tokens_decoder()
         self._plain = {token: _spelt_out(token, pieces, added) for token in self._turn_marks(model)}

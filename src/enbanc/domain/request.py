@@ -19,7 +19,8 @@ from enbanc.domain.masks import AskedTerms, Mask
 from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.session import PREFILL
-from enbanc.domain.settings import SEAM_RULE, Reconstruction, Settings
+from enbanc.domain.settings import CHAT_RULE, SEAM_RULE, Reconstruction, Settings
+from enbanc.domain.tokenizer import Split, Tokenizer
 from enbanc.domain.turn import TemplateKwargs, Turn, today
 
 MAX_SEED = 2**53 - 1
@@ -33,8 +34,6 @@ LEAST_TOP_P = 0.5
 Body = TypeVar("Body", bound=msgspec.Struct)
 Encode = Callable[[str], Sequence[int]]
 """`Tokenizer.encode`."""
-EncodeMessages = Callable[[Sequence[Turn], datetime.date | None, TemplateKwargs], list[int]]
-"""`Tokenizer.encode_messages`."""
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
 Id = Annotated[str, Meta(max_length=64, pattern=r"^[0-9A-Za-z_-]+$")]
 ONE_LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
@@ -199,11 +198,11 @@ def resolve(
     encode: Encode,
     limits: Limits | None = None,
     *,
-    chat: EncodeMessages | None = None,
+    chat: Tokenizer | None = None,
 ) -> tuple[list[int], Settings]:
     """The tidied prompt's tokens, and the settings with every default filled in.
 
-    Without `limits`, only the roster's own context and vocabulary bound the request.
+    Without `limits`, only the roster's own context and vocabulary bound the request. Messages need `chat`.
     """
     return resolve_tidied(dated(tidied(request)), roster, encode, limits, chat=chat)
 
@@ -214,7 +213,8 @@ def resolve_tidied(
     encode: Encode,
     limits: Limits | None,
     *,
-    chat: EncodeMessages | None,
+    chat: Tokenizer | None,
+    split: Split | None = None,
 ) -> tuple[list[int], Settings]:
     """`resolve` for a request that is `tidied` and `dated` already."""
     if limits:
@@ -224,9 +224,11 @@ def resolve_tidied(
     )
     field = "messages" if request.messages else "prompt"
     variables = _template_variables(request)
+    space_in_prompt = for_models(request.open_text) != request.open_text
+    rule = _rule(request, space_in_prompt=space_in_prompt)
     try:
         if request.messages:
-            prompt = _message_tokens(request, variables, chat)
+            prompt = _message_tokens(request, variables, rule, chat, split)
         else:
             prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
     except ValueError as error:
@@ -244,7 +246,6 @@ def resolve_tidied(
     # A revision writes its clause out again, and may add as much.
     default = max(request.default_max_tokens, 2 * len(prompt) * is_revision(request.messages))
     widest = min(limits.k, roster.vocabulary.size)
-    space_in_prompt = for_models(request.open_text) != request.open_text
     return prompt, Settings(
         seed=seed_of(request),
         max_tokens=_capped("max_tokens", request.max_tokens, default, room),
@@ -259,7 +260,7 @@ def resolve_tidied(
         ignore_eos=request.ignore_eos,
         date=request.date,
         chat_template_kwargs=variables,
-        rule=_rule(request, space_in_prompt=space_in_prompt),
+        rule=rule,
         space_in_prompt=space_in_prompt,
     )
 
@@ -354,13 +355,15 @@ def _template_variables(request: SessionRequest) -> TemplateKwargs:
 
 
 def _message_tokens(
-    request: SessionRequest, variables: TemplateKwargs, chat: EncodeMessages | None
+    request: SessionRequest, variables: TemplateKwargs, rule: int, chat: Tokenizer | None, split: Split | None
 ) -> list[int]:
     if chat is None:
         raise ValueError("messages are not supported here")
     *earlier, last = request.messages
-    messages = [*earlier, Turn(last.role, for_models(request.open_text) or last.content)]
-    return chat(messages, request.date, variables)
+    messages: Sequence[Turn] = [*earlier, Turn(last.role, for_models(request.open_text) or last.content)]
+    if rule == CHAT_RULE and chat.chat_format:
+        messages = chat.chat_format.arranged(messages, request.date or today(), variables)
+    return chat.encode_messages(messages, request.date, variables, split)
 
 
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:
@@ -378,7 +381,7 @@ def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Enco
 
 def _rule(request: SessionRequest, *, space_in_prompt: bool) -> int:
     fitting = [2 if request.frequency_penalty or request.presence_penalty else 1]
-    fitting += [SEAM_RULE] * space_in_prompt
+    fitting += [SEAM_RULE] * space_in_prompt + [CHAT_RULE] * bool(request.messages)
     if request.rule not in (None, *fitting):
         raise RequestError(f"rule can only be {' or '.join(map(str, fitting))} for this request", "rule")
     return request.rule or fitting[-1]

@@ -7,10 +7,10 @@ import msgspec
 
 from enbanc.domain.turn import TemplateKwargs
 
-SEAM_RULE = 3
-RULES = (1, 2, SEAM_RULE)
-"""The versions of the decoding rule in docs/decoding.md. The second adds the penalties, and the third a first
-token that starts with the prompt's last space."""
+SEAM_RULE, CHAT_RULE = 3, 4
+RULES = (1, 2, SEAM_RULE, CHAT_RULE)
+"""The versions of the decoding rule in docs/decoding.md. The second adds the penalties, the third a first
+token that starts with the prompt's last space, and the fourth the way in which a conversation is read."""
 
 
 class Reconstruction(enum.StrEnum):

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 import sentencepiece
 
+from enbanc.domain.conversation import ChatFormat
 from enbanc.domain.normal_forms import composed
 from enbanc.domain.roster import Vocabulary
 from enbanc.domain.turn import TemplateKwargs, Turn
@@ -52,6 +53,7 @@ class Tokenizer(ABC):
     """Whether encoding puts a space before the text, which decoding must take away."""
     template: str = ""
     """The source of the chat template, if there is one."""
+    chat_format: ChatFormat | None = None
     is_bpe = False
 
     def __init__(self, blob: bytes) -> None:
@@ -160,6 +162,12 @@ class Tokenizer(ABC):
                 f"its tokens do not spell the text that they encode ({SAMPLE!r} becomes {spelled!r}); "
                 "it must be byte-level or have byte fallback, and must not normalise text"
             )
+
+    def require_servable(self) -> None:
+        """Raise ValueError if it is not fit for a new roster."""
+        self.require_lossless()
+        if self.chat_format:
+            self.chat_format.require_servable()
 
     def _spell(self, tokens: Iterable[int]) -> str:
         return b"".join(map(self.pieces.__getitem__, tokens)).decode(errors=INVALID_BYTES)

@@ -182,7 +182,7 @@ class Home:
         tokenizers = [load_tokenizer(self.model(index)) for index in range(firms)]
         chosen = next((tokenizer for tokenizer in tokenizers if tokenizer.template), tokenizers[0])
         try:
-            chosen.require_lossless()
+            chosen.require_servable()
         except ValueError as error:
             raise ClusterError(f"the tokenizer of {self.model(0).resolve()} will not do: {error}") from None
         return chosen

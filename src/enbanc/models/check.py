@@ -202,6 +202,8 @@ def check(folder: Path, served: _Served | None = None) -> Iterator[Finding]:
         if not (offered := _attempt("can be offered", lambda: offers_of(model, 1))).passed:
             yield offered
         yield _predicts(model, tokenizer)
+        if tokenizer.chat_format:
+            yield _attempt("chat template", tokenizer.chat_format.require_servable)
         if backend_of(folder) == "transformers":
             from enbanc.models.hf.contents import settings_not_in_force  # it needs Transformers
 

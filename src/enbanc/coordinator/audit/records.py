@@ -17,6 +17,7 @@ from enbanc.domain.masks import Masking
 from enbanc.domain.request import RequestError, Sampling, SessionRequest, convert, resolve, tidied
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import FinishReason, Session, Span, Transcript
+from enbanc.domain.settings import CHAT_RULE
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.domain.turn import Turn
 from enbanc.store import Damaged, NoSuchSession, Store
@@ -153,10 +154,15 @@ def _as_sent(session: Session, masking: Masking) -> Session:
 
 
 def _made_from_messages(session: Session, roster: Roster, tokenizer: Tokenizer) -> bool:
-    date, variables = session.settings.date, session.settings.chat_template_kwargs
-    request = SessionRequest(messages=session.messages, date=date, chat_template_kwargs=variables)
+    used = session.settings
+    request = SessionRequest(
+        messages=session.messages,
+        date=used.date,
+        chat_template_kwargs=used.chat_template_kwargs,
+        rule=CHAT_RULE if used.rule == CHAT_RULE else 1,  # The earlier rules all make the same prompt.
+    )
     try:
-        prompt, _ = resolve(request, roster, tokenizer.encode, chat=tokenizer.encode_messages)
+        prompt, _ = resolve(request, roster, tokenizer.encode, chat=tokenizer)
     except RequestError:
         return False
     return prompt == session.prompt and tidied(request) == request

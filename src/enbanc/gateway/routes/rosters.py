@@ -222,9 +222,20 @@ async def _vocabulary(
             if not tokenizer.suits(held[0]):
                 message = f"tokenizer {name} splits text in another way than the models' does"
                 raise ApiError(409, "tokenizers_differ", message, "tokenizer")
+            if not (current and current.vocabulary.tokenizer == name):
+                await _require_servable(tokenizer)
             return tokenizer.vocabulary
     message = f"the store lacks these models' tokenizer, {names[0]}; add it with `enbanc rosters tokenizer`"
     raise ApiError(409, "tokenizer_missing", message, "members")
+
+
+async def _require_servable(tokenizer: Tokenizer) -> None:
+    try:
+        if tokenizer.chat_format:
+            await asyncio.to_thread(tokenizer.chat_format.require_servable)
+    except ValueError as error:
+        message = f"tokenizer {tokenizer.fingerprint} cannot be served: {error}"
+        raise ApiError(409, "tokenizer_unusable", message, "tokenizer") from None
 
 
 def _choose(seat: Seat, sitting: Offer | None, offered: dict[str, Offer]) -> Offer:

@@ -176,10 +176,9 @@ class Drafts:
             limits = replace(limits, prompt_tokens=longest + more)
         split = partial(self._cache.split, user.id, tokenizer, longest + max(longest, _GIVE_UP_AFTER))
         encode = partial(tokenizer.encode if to_mask else tokenizer.encode_whole, split=split)
-        chat = partial(tokenizer.encode_messages, split=split)
         field = "messages" if request.messages else "prompt"
         try:
-            return resolve_tidied(request, roster, encode, limits, chat=chat)
+            return resolve_tidied(request, roster, encode, limits, chat=tokenizer, split=split)
         except TooManyTokens as error:
             raise overlong.unread(error, tokenizer, field, longest, room) from None
         except Overlong as error:
