@@ -59,7 +59,7 @@ async def upgrade(folder: Path, stack: contextlib.ExitStack) -> dict[str, float]
         site.join(listing, by_name("abcd"), old),
     )
     await site.seat(old)
-    ways = {early: [], proxied: ["--coordinators", FRONT, "--proxy", PROXY], listing: ["--discover=false"]}
+    ways = {early: [], proxied: ["--coordinators", FRONT, "--proxy", PROXY], listing: ["--no-discover"]}
     ways |= {firm: ["--coordinators", BALANCER] for firm in balanced}
     async with (lawyers := Lawyers(site)).drafting():
         async with lawyers.step("five firms start new servers"):
@@ -67,7 +67,7 @@ async def upgrade(folder: Path, stack: contextlib.ExitStack) -> dict[str, float]
             said = await readiness(site, ready=len(ways))
             assert f"{late}: no server of this release is waiting" in said, said
         async with lawyers.step("the last firm starts one"):
-            await site.start_successor(late, NEW, "--discover=false")
+            await site.start_successor(late, NEW, "--no-discover")
             assert "Every firm is ready" in await readiness(site, ready=len(site.firms))
         async with lawyers.step("the operator restarts", no_coordinator=True):
             await site.stop("gateway", "a", "b")
