@@ -21,7 +21,7 @@ def test_a_server_that_is_leaving_waits_for_a_twin_that_is_in_a_long_pass(pass_s
     rig.run(links=others, steps=round(pass_s / 2 / STEP_S))
     leaver.leaving, drain = True, Drain(rig.now, leaver.sessions, 0)
     scored = 0
-    while not drain.is_over(rig.now, [True] * (not rig.engine.may_leave(0)), leaver.sessions, scored):
+    while not (rig.engine.may_leave(0) or drain.is_stuck(rig.now, leaver.sessions, scored)):
         rig.step()
         for link in others if rig.now < ends_at else range(4):
             rig.score(link)
