@@ -6,6 +6,7 @@ kills whatever the job leaves running.
 
 import contextlib
 import ctypes
+import io
 import json
 import os
 import signal
@@ -98,7 +99,7 @@ def _test(items: Sequence[pytest.Item], folder: Path) -> int:
     capture.start_global_capturing()
     capture.suspend_global_capture()
     config._tmp_path_factory._basetemp = folder  # type: ignore[attr-defined]
-    config.pluginmanager.register(sender := _Sender(config, folder / "events"))
+    sender = _Sender(config, folder / "events")
     items[0].session.shouldfail = False
     used = 0.0
     for item, following in zip(items, [*items[1:], None], strict=True):
@@ -111,7 +112,9 @@ def _test(items: Sequence[pytest.Item], folder: Path) -> int:
 
 class _Sender:
     def __init__(self, config: pytest.Config, path: Path) -> None:
-        self._config, self._events = config, path.open("a", encoding="ascii", buffering=1)
+        self._config, self._events = config, io.StringIO()
+        config.pluginmanager.register(self)  # This replays every earlier warning, which the parent has.
+        self._events = path.open("a", encoding="ascii", buffering=1)
 
     def send(self, *event: object) -> None:
         self._events.write(json.dumps(event, default=str) + "\n")
