@@ -5,13 +5,9 @@ Nothing here is cached between calls: a quick answer would show what another use
 
 import bisect
 import functools
-import html
-import json
-import operator
 import re
 import unicodedata
 from collections.abc import Callable
-from urllib.parse import unquote
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,16 +36,6 @@ _OFF_THE_LINE = "<super>", "<sub>"
 _SHORT = 1000
 """Characters, below which arrays cost more than they save."""
 _BETWEEN_DIGITS = re.compile(r"(?<=\d)(\W)(?=\d)")
-_ESCAPE = re.compile(
-    r"""&\#?\w{1,31}; | %(?!20)[0-7][\da-f]
-    | %[cd][\da-f]%[89ab][\da-f] | %e[\da-f](?:%[89ab][\da-f]){2} | %f[0-4](?:%[89ab][\da-f]){3}
-    | (?-i: (?: %(?!20) | \\x ) (?P<byte> [\dA-F]{2} | [\da-f]{2} )
-          | (?P<json> \\u[dD][89abAB][\da-fA-F]{2} \\u[\da-fA-F]{4} | \\u[\da-fA-F]{4} | \\[\\nrt] ) )""",
-    re.ASCII | re.IGNORECASE | re.VERBOSE,
-)
-"""One character, as HTML, a link or JSON writes it. A `byte` is Windows-1252. `plain` reads %20."""
-_LAYERS = 4
-"""A link within a link is escaped twice, as in %2526."""
 
 
 _Codes = NDArray[np.uint32]
@@ -105,47 +91,6 @@ def plain(text: str) -> View:
     is_one_escape = (ends - starts == 3) & (codes[starts] == ord("%"))
     codes[starts] = np.where(has_break, ord("\n"), np.where(is_one_escape, ord(" "), ord("\t")))
     return _view(text, np.delete(codes, dropped), np.delete(origins, dropped))
-
-
-def unescaped(text: str) -> list[View]:
-    """Its other readings, with &amp; and %26 as &, and so on. The end of each has a `source` too.
-
-    A path's backslash may look like an escape and take a term's letter, so one reading has only sure ones.
-    """
-    readings = _unescaped(text, 1, only_sure=True), _unescaped(text, _LAYERS, only_sure=False)
-    return list({each.text: each for each in readings if each}.values())
-
-
-def _unescaped(text: str, depth: int, *, only_sure: bool) -> View | None:
-    read, layers = text, list[NDArray[np.bool_]]()
-    while len(layers) < depth and (layer := _unescaped_once(read, only_sure)):
-        read = layer[0]
-        layers.append(layer[1])
-    if not layers:
-        return None
-    return View(text, read, lambda: functools.reduce(operator.getitem, layers, np.arange(len(text) + 1)))
-
-
-def _unescaped_once(text: str, only_sure: bool) -> tuple[str, NDArray[np.bool_]] | None:
-    """With the offsets that are kept."""
-    pieces, escapes, at = list[str](), list[tuple[int, int]](), 0
-    for found in _ESCAPE.finditer(text):
-        if not (only_sure and found.lastgroup) and len(meant := _meant_by(found)) == 1:
-            pieces += text[at : found.start()], meant
-            escapes.append(found.span())
-            at = found.end()
-    if not escapes:
-        return None
-    is_kept = np.ones(len(text) + 1, bool)
-    for start, end in escapes:
-        is_kept[start + 1 : end] = False
-    return "".join(pieces) + text[at:], is_kept
-
-
-def _meant_by(escape: re.Match[str]) -> str:
-    if escape["byte"]:
-        return bytes.fromhex(escape["byte"]).decode("cp1252", "ignore")
-    return str(json.loads(f'"{escape[0]}"')) if escape["json"] else html.unescape(unquote(escape[0]))
 
 
 def letters(plain_text: str) -> View:

@@ -10,8 +10,9 @@ import unicodedata
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from enbanc.domain.escapes import unescaped
 from enbanc.domain.request import RequestError
-from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs, unescaped
+from enbanc.domain.spelling import View, edges_of_marks, letters, letters_spelled_out, plain, signs
 from enbanc.masking.detect.runs import FORMS, JOINED_FORMS
 from enbanc.masking.detect.sentences import keeps_its_stop
 from enbanc.masking.match.dictionary import lemmas
@@ -75,11 +76,11 @@ class Haystack:
 
     def __init__(self, text: str, ordinary: Ordinary, effort: Effort, start: int = 0, same: int = 0) -> None:
         self.start, self._ordinary, self._effort = start, ordinary, effort
-        self._plain = plain(text := text[start:])
+        self._text = text = text[start:]
+        self._plain = plain(text)
         self._spelled_out = letters_spelled_out(text, self._plain)
         self._mark_edges = edges_of_marks(text, self._plain)
         self._letters = letters(self._plain.text)
-        self._unescaped = unescaped(text)
         self._places: dict[View, tuple[Places, int]] = {}
         unsure = self._plain.place(same - start) - _SWAY
         has_lead = self._letters.place(unsure) > 2 * _SWAY and not self._unescaped
@@ -110,12 +111,17 @@ class Haystack:
     def find(self, term: Term, whole: bool, only_new: bool) -> Iterator[Place]:
         yield from self._as_written(term, whole, only_new)
         for view, read in zip(self._unescaped, self._as_read, strict=True):
+            self._effort.spend(0)  # It may have been abandoned.
             for last, start, end in read._as_written(term, whole, only_new=False):
                 yield (
                     self.start + view.source(last),
                     self.start + view.source(start),
                     self.start + view.source(end),
                 )
+
+    @functools.cached_property
+    def _unescaped(self) -> list[View]:
+        return unescaped(self._text)
 
     @functools.cached_property
     def _as_read(self) -> list["Haystack"]:

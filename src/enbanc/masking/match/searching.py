@@ -6,8 +6,8 @@ import itertools
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
+from enbanc.domain.escapes import meanings
 from enbanc.domain.masks import KINDS
-from enbanc.domain.spelling import unescaped
 from enbanc.masking.match.matching import Effort, Haystack, Place, Term
 from enbanc.masking.match.parties import Traits
 from enbanc.masking.match.words import Ordinary
@@ -53,8 +53,8 @@ class Search:
     def find(self, term: Term, *, whole: bool = False) -> list[Match]:
         """With `whole`, none that is inside a word. A term with escapes also stands for what it reads as."""
         found = self._as_spelt(term, whole)
-        for meant in unescaped(term.text):
-            found = sorted({*found, *self._as_spelt(term._replace(text=meant.text), whole)})
+        for meant in meanings(term.text):
+            found = sorted({*found, *self._as_spelt(term._replace(text=meant), whole)})
         return found
 
     def _as_spelt(self, term: Term, whole: bool) -> list[Match]:
