@@ -5,6 +5,7 @@ Late answers cannot tell a bad link from a busy process. The kernel's count of r
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import socket
 import struct
@@ -65,9 +66,10 @@ class Losses:
         resent, sent = Counter[Host](), Counter[Host]()
         before = now if self._before is None else self._before
         for cookie, counts in now.items():
-            earlier = before.get(cookie, Segments(counts.host, 0, 0))
-            resent[counts.host] += (counts.resent - earlier.resent) % 2**32
-            sent[counts.host] += (counts.sent - earlier.sent) % 2**32
+            earlier = before.get(cookie) or Segments(counts.host, 0, 0)
+            if counts != earlier:  # Most are idle, and an address is slow to hash.
+                resent[counts.host] += (counts.resent - earlier.resent) % 2**32
+                sent[counts.host] += (counts.sent - earlier.sent) % 2**32
         self._before = now
         self._samples.append((resent, sent))
         self.shares = {
@@ -88,14 +90,20 @@ def connections() -> Iterator[tuple[int, Segments]]:
     for family in socket.AF_INET, socket.AF_INET6:
         for body in _dump(family):
             packed, cookie = _SOCKET.unpack_from(body)
-            host = ipaddress.ip_address(packed[:4] if family == socket.AF_INET else packed)
+            host = _host(packed[:4] if family == socket.AF_INET else packed)
             at = _SOCKET.size
             while at < len(body):
                 size, kind = _ATTRIBUTE.unpack_from(body, at)
                 if kind == _INET_DIAG_INFO and size >= _ATTRIBUTE.size + _TCP_INFO.size:
                     counts = _TCP_INFO.unpack_from(body, at + _ATTRIBUTE.size)
-                    yield cookie, Segments(getattr(host, "ipv4_mapped", None) or host, *counts)
+                    yield cookie, Segments(host, *counts)
                 at += size + -size % 4
+
+
+@functools.lru_cache(1024)
+def _host(packed: bytes) -> Host:
+    host = ipaddress.ip_address(packed)
+    return getattr(host, "ipv4_mapped", None) or host
 
 
 def _dump(family: int) -> Iterator[bytes]:
