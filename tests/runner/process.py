@@ -22,6 +22,9 @@ import psutil
 import pytest
 
 _SET_PDEATHSIG, _SET_CHILD_SUBREAPER = 1, 36
+_TEARDOWN_S = 15
+STOPS = signal.SIGINT, signal.SIGTERM
+"""Block these while you make a `Fork`. Each of its processes unblocks them once it can heed them."""
 
 
 class Fork:
@@ -32,7 +35,8 @@ class Fork:
         self.status: int | None = None
         """The exit status, once it has ended."""
         folder.mkdir(mode=0o700)
-        (folder / "events").touch()
+        for name in "events", "output":
+            (folder / name).touch()
         self._read = 0
         self._keeper = _fork(lambda: _keep(items, folder, cores))
 
@@ -47,10 +51,14 @@ class Fork:
                 self._read += len(line)
                 yield json.loads(line)
 
-    def kill(self) -> None:
-        if self.status is None:
-            os.kill(self._keeper, signal.SIGTERM)
-            self.status = os.waitstatus_to_exitcode(os.waitpid(self._keeper, 0)[1])
+
+def interrupt(forks: Collection[Fork]) -> None:
+    """As Ctrl-C would, so that their fixtures unmount disks and stop nodes."""
+    keepers = [fork._keeper for fork in forks if fork.status is None]
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGTERM)
+    for keeper in keepers:
+        os.waitpid(keeper, 0)
 
 
 def _fork(main: Callable[[], int]) -> int:
@@ -75,10 +83,13 @@ def _keep(items: Sequence[pytest.Item], folder: Path, cores: Collection[int]) ->
         if cores:
             os.sched_setaffinity(0, cores)
     tester = _fork(lambda: _test(items, folder))
-    signal.signal(signal.SIGTERM, lambda *_: os.kill(tester, signal.SIGKILL))
+    signal.signal(signal.SIGALRM, lambda *_: os.kill(tester, signal.SIGKILL))
+    signal.signal(signal.SIGTERM, lambda *_: (os.kill(tester, signal.SIGINT), signal.alarm(_TEARDOWN_S)))
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, STOPS)
     while (ended := os.wait())[0] != tester:
         pass
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    for number in signal.SIGTERM, signal.SIGALRM:
+        signal.signal(number, signal.SIG_IGN)
     while left := psutil.Process().children():  # Their own children then become ours.
         for child in left:
             child.kill()
@@ -100,13 +111,17 @@ def _test(items: Sequence[pytest.Item], folder: Path) -> int:
     capture.suspend_global_capture()
     config._tmp_path_factory._basetemp = folder  # type: ignore[attr-defined]
     sender = _Sender(config, folder / "events")
-    items[0].session.shouldfail = False
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background jobs ignore it.
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, STOPS)
     used = 0.0
-    for item, following in zip(items, [*items[1:], None], strict=True):
-        began, before = time.monotonic(), used
-        config.hook.pytest_runtest_protocol(item=item, nextitem=following)
-        used = max(_processor_seconds(os.getppid()), before)
-        sender.send("ended", time.monotonic() - began, used - before)
+    try:
+        for item, following in zip(items, [*items[1:], None], strict=True):
+            began, before = time.monotonic(), used
+            config.hook.pytest_runtest_protocol(item=item, nextitem=following)
+            used = max(_processor_seconds(os.getppid()), before)
+            sender.send("ended", time.monotonic() - began, used - before)
+    finally:
+        items[0].session._setupstate.teardown_exact(None)
     return 0
 
 

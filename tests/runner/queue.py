@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import sys
 import time
 import warnings
@@ -14,7 +15,7 @@ import psutil
 import pytest
 
 from tests.runner.plan import Job, may_start
-from tests.runner.process import Fork
+from tests.runner.process import STOPS, Fork, interrupt
 from tests.runner.times import Cost, Measured
 
 _POLL_S = 0.02
@@ -54,8 +55,7 @@ class Queue:
                 for running in [*self._running]:
                     self._follow(running)
         finally:
-            for running in self._running:
-                running.fork.kill()
+            interrupt([each.fork for each in self._running])
 
     def _start(self, job: Job) -> None:
         self._started += 1
@@ -63,7 +63,11 @@ class Queue:
         taken = {core for each in self._running for core in each.fork.cores}
         own = [core for core in self._cores if core not in taken][: int(job.cores)] if job.timed else []
         items = [self._session.items[case.index] for case in job.cases]
-        self._running.append(_Running(job, Fork(items, folder, own)))
+        signal.pthread_sigmask(signal.SIG_BLOCK, STOPS)
+        try:
+            self._running.append(_Running(job, Fork(items, folder, own)))
+        finally:
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOPS)
         if job.heavy:
             self._idle = _Idle(self._cores)
 

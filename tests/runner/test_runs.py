@@ -55,6 +55,24 @@ def test_a_test_that_never_ran_counts_as_failed(tmp_path: Path) -> None:
     assert (status, lines[-1]) == (1, "0 passed, 2 failed, 0 skipped")
 
 
+def test_ctrl_c_lets_fixtures_tidy_up(tmp_path: Path) -> None:
+    tests = """
+import signal, time
+RUNNER = os.getpid()
+signal.signal(2, signal.default_int_handler)
+@pytest.fixture(scope="session")
+def disk():
+    yield
+    os.mkdir("unmounted")
+def test_it(disk):
+    os.kill(RUNNER, 2)
+    time.sleep(900)
+"""
+    status, lines = run(tmp_path, tests)
+    assert (status, lines[-1]) == (2, "0 passed, 1 failed, 0 skipped")
+    assert (tmp_path / "unmounted").exists()
+
+
 def test_an_orphan_is_measured_and_does_not_outlive_its_job(tmp_path: Path) -> None:
     tests = """
 BUSY = '''

@@ -89,3 +89,7 @@ class Selection:
 
     def pytest_report_collectionfinish(self) -> str:
         return self._said
+
+    def pytest_sessionfinish(self, session: pytest.Session) -> None:
+        if session.exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED:
+            session.exitstatus = pytest.ExitCode.OK
