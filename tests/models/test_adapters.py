@@ -69,12 +69,6 @@ def test_missing_adapter_weights_are_not_made_up(tmp_path):
         load_model(tmp_path / "adapter")
 
 
-def test_dora_is_refused(tmp_path):
-    save_adapter(tmp_path, use_dora=True)
-    with pytest.raises(ModelError, match="a DoRA adapter"):
-        load_model(tmp_path / "adapter")
-
-
 def test_pickled_adapters_and_other_kinds_are_refused(tmp_path):
     save_adapter(tmp_path)
     adapter = tmp_path / "adapter"
@@ -86,7 +80,37 @@ def test_pickled_adapters_and_other_kinds_are_refused(tmp_path):
         load_model(adapter)
 
 
-def test_an_adapter_whose_start_was_drawn_at_random_is_refused(tmp_path):
-    save_adapter(tmp_path, init_lora_weights="pissa_niter_4")
-    with pytest.raises(ModelError, match="another base at each load"):
+@pytest.mark.parametrize("start", ["lora_ga", "pissa_niter_4", "loftq", "corda", "astra", "next_years"])
+def test_a_start_that_is_not_known_to_load_exactly_is_refused(tmp_path, start):
+    save_adapter(tmp_path)
+    edit(tmp_path / "adapter", init_lora_weights=start)
+    with pytest.raises(ModelError, match=f"init_lora_weights {start}, .* save it as a plain LoRA"):
         load_model(tmp_path / "adapter")
+
+
+def test_a_variant_that_is_not_known_to_load_exactly_is_refused(tmp_path):
+    save_adapter(tmp_path, use_dora=True)
+    with pytest.raises(ModelError, match=r"use_dora, .* merge it"):
+        load_model(tmp_path / "adapter")
+
+
+@pytest.mark.filterwarnings("ignore:.*(eva|EVA)")
+@pytest.mark.parametrize(
+    "options",
+    [
+        *({"init_lora_weights": start} for start in (True, "gaussian", "eva", "orthogonal", "mica", "nora")),
+        *({"init_lora_weights": True, f"{name}_config": {}} for name in ("velora", "monteclora", "kasa")),
+    ],
+    ids=str,
+)
+def test_every_other_start_and_variant_is_served_as_it_was_tuned(tmp_path, options):
+    network = save_adapter(tmp_path, r=4, **options)
+    for name, factor in network.named_parameters():
+        if "lora_" in name:
+            factor += 0.02 * torch.randn_like(factor)
+    network.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+    expected = network(torch.tensor(TEXT[None]).long()).logits[0, -1, :600].softmax(-1).numpy()
+    np.testing.assert_allclose(
+        (model := load_model(tmp_path / "adapter")).probabilities(0, TEXT), expected, rtol=0.02
+    )
+    assert bool(model.unportable) == ("kasa_config" in options)

@@ -21,6 +21,11 @@ _PICKLED = "Other formats can run code when loaded: save it again with save_pret
 _QUANTIZATION_KEYS = "quantization_config", "compression_config", "quantization"
 _NO_SCORES = "_token_id", "dropout", "pdrop", "use_cache", "initializer_range", "torch_dtype"
 """The endings of settings that change no probability."""
+_EXACT_STARTS = "true", "false", "gaussian", "eva", "orthogonal", "mica", "nora"
+"""These leave the base as it is. Other starts edit it, and the adapter's folder does not hold the edit."""
+_FACTORISING_STARTS, _KASA = ("pissa", "olora"), "kasa_config"
+"""These edit it too, but PEFT repeats the edit at each load. See `unportable`."""
+_KNOWN_VARIANTS = {"velora_config", "monteclora_config", _KASA}
 
 
 class _Index(msgspec.Struct):
@@ -91,11 +96,13 @@ def require_adapter_applied(folder: Path, base: Path) -> None:
             raise ModelError(
                 f"PEFT {peft.__version__} does not know {name} in {folder / ADAPTER_CONFIG}: upgrade it"
             )
-    if settings.get("alora_invocation_tokens"):  # Only PEFT's wrapper switches it on, and that is not traced.
-        raise ModelError(f"{folder} has alora_invocation_tokens, and an activated LoRA cannot be served")
-    if str(start := settings.get("init_lora_weights")).startswith("pissa_niter"):
+    variants = {field.name for field in known if field.metadata.get("is_lora_variant")} - _KNOWN_VARIANTS
+    unknown = [name for name in sorted(variants) if settings.get(name) not in (None, False)]
+    if (start := _start(settings)) not in _EXACT_STARTS + _FACTORISING_STARTS:
+        unknown.append(f"init_lora_weights {start}")
+    if unknown:
         raise ModelError(
-            f"{folder} has init_lora_weights {start}, which gives it another base at each load: "
+            f"{folder} has {unknown[0]}, with which it may not load as it was tuned: "
             "merge it, or save it as a plain LoRA, in the program that tunes it"
         )
     if folder != base:
@@ -106,13 +113,21 @@ def require_adapter_applied(folder: Path, base: Path) -> None:
 
 def unportable(folder: Path) -> str:
     """Why its weights depend on the processor, if they do. It still loads, since a roster may have it."""
-    start = str(_settings(folder / ADAPTER_CONFIG).get("init_lora_weights"))
-    if start.lower() not in ("pissa", "olora"):
+    settings = _settings(folder / ADAPTER_CONFIG)
+    if settings.get(_KASA) is not None:
+        cause = _KASA
+    elif _start(settings) in _FACTORISING_STARTS:
+        cause = f"init_lora_weights {_start(settings)}"
+    else:
         return ""
     return (
-        f"with init_lora_weights {start}, PEFT factorises the base at each load, and each kind of processor "
+        f"with {cause}, PEFT factorises the base at each load, and each kind of processor "
         "rounds that in its own way. Merge it, or save it as a plain LoRA"
     )
+
+
+def _start(settings: dict[str, Any]) -> str:
+    return str(settings.get("init_lora_weights", True)).lower()
 
 
 def _require_same_network(folder: Path, base: Path) -> None:

@@ -12,7 +12,6 @@ _LAYERS = {
     r"Mamba|Mixer|DeltaNet|DeltaAttention|LinearAttention|Lightning|Rwkv|LSTM|Recurrent": "recurrent layers",
     r"Conv(?!1D)": "convolutions over neighbouring tokens",
     r"Indexer|Compressor": "sparse attention",
-    r"Dora": "a DoRA adapter (merge it into the weights first)",
     r"ParamWrapper": "an adapter on its experts (merge it into the weights first)",
 }
 _PARTS = {

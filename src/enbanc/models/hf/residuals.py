@@ -1,4 +1,4 @@
-"""Keeps what PiSSA or OLoRA leaves of a base in the adapter's folder, since a roster may name those weights.
+"""Keeps what PiSSA, OLoRA or KaSA leaves of a base in the adapter's folder, since a roster may name it.
 
 Each kind of processor computes them differently. With the first load's, the folder is one model on any.
 """
@@ -31,7 +31,7 @@ def settle(adapted: Any, folder: Path, base: bytes, mode: int) -> None:
     weights = {name: each.get_base_layer().weight for name, each in layers.items()}
     if any(weight.dtype != torch.float32 for weight in weights.values()):  # A quantizer has rounded them.
         return
-    start = adapted.active_peft_config.init_lora_weights.lower()
+    start = str(adapted.active_peft_config.init_lora_weights).lower()
     recipe = msgspec.json.encode([start, sorted((name, x.r, x.scaling) for name, x in layers.items())])
     path = folder / f"residuals-{hashlib.sha256(base + recipe).hexdigest()[:16]}"
     if not path.exists():
