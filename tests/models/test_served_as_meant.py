@@ -24,13 +24,6 @@ from tests.models.families import SHORT, save_family
 from tests.models.tiny import TEMPLATE, TEXT, byte_level_tokenizer, save_adapter, save_tiny, save_tokenizer
 
 
-@pytest.fixture
-def usual_umask():
-    before = os.umask(0o022)
-    yield
-    os.umask(before)
-
-
 def adapter_on(base, folder):
     folder.mkdir()
     settings = {"peft_type": "LORA", "base_model_name_or_path": str(save_tokenizer(base))}

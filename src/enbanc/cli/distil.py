@@ -150,7 +150,7 @@ def _network(job: _Job, base: Path, tokens: int, sessions: int) -> str:
     before, training = acceptance(untuned, file.held_out), file.first(tokens)
     threads = min(kernel_threads(), _MOST_THREADS)
     del untuned
-    with new_folder(job.out) as folder:
+    with new_folder(job.out, base) as folder:
         tune(base, training, job.tokenizer.vocabulary, folder, threads, job.progress)
         tuned = load(folder)
     return "\n".join(

@@ -10,6 +10,7 @@ from typer import Argument, Option
 from enbanc.cli import evaluate
 from enbanc.cli.console import Bars, orderly
 from enbanc.models import sanity
+from enbanc.models.adapters import base_of
 from enbanc.models.backends import needing_transformers
 from enbanc.models.train import new_folder, require_new
 
@@ -31,7 +32,8 @@ def quantize(
         raise typer.BadParameter("--bits must be 8 or 4")
     require_new(out)
     texts = evaluate.read(documents) if documents else list(sanity.TEXT)
-    with orderly(interrupted=130), contextlib.closing(Bars()) as bars, new_folder(out) as partial:
+    making = new_folder(out, folder, base_of(folder))
+    with orderly(interrupted=130), contextlib.closing(Bars()) as bars, making as partial:
         before = evaluate.measure(folder, texts, bars)
         with needing_transformers(folder):
             from enbanc.models.hf import quantize as conversion

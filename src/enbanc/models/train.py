@@ -16,6 +16,7 @@ from enbanc.documents import Refused, files_under, is_document, read_document
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.files import sync_folder
 from enbanc.models.card import ModelError, backend_of, load_tokenizer
+from enbanc.models.guarding import guard_like
 from enbanc.models.ngram.estimate import witten_bell
 from enbanc.models.ngram.folder import BACKEND, read_model, write_adapted
 from enbanc.models.standins import Progress, public_documents, public_model
@@ -42,14 +43,18 @@ def require_new(out: Path) -> None:
 
 
 @contextlib.contextmanager
-def new_folder(out: Path) -> Iterator[Path]:
-    """A path to write a model to. It becomes `out` only if the block succeeds."""
+def new_folder(out: Path, *bases: Path) -> Iterator[Path]:
+    """A path to write a model to. It becomes `out` only if the block succeeds.
+
+    `bases` are the folders of the models that it is made from. It is open to nobody whom they keep out.
+    """
     (out := out.resolve()).parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=out.parent, prefix="partial-") as scratch:
         partial = Path(scratch, out.name)
         yield partial
         if out.exists():
             _guard_as(out, partial)
+        guard_like(partial, (file for base in bases for file in base.iterdir() if file.is_file()))
         for path in (*partial.rglob("*"), partial):
             sync_folder(path)
         partial.rename(out)
@@ -114,13 +119,13 @@ def public_text(source: Path | None, tokenizer: Tokenizer, progress: Progress) -
 def train(source: Path, out: Path, base: Path | None, progress: Progress) -> Trained:
     """Adapt the public base of the model `base`, by default the stand-ins', to the documents in `source`."""
     require_new(out)
-    base = base or public_model(progress)
+    own_base, base = [base] if base else [], base or public_model(progress)
     if backend_of(base) != BACKEND:
         raise ModelError(f"the base {base} must be an n-gram model, such as a stand-in or an earlier result")
     read_model(base)  # a damaged base must not get a fresh checksum
     tokenizer = load_tokenizer(base)
     documents, skipped, remarks, refused = read_tokens(source, tokenizer, progress)
-    with new_folder(out) as partial:
+    with new_folder(out, *own_base) as partial:
         write_adapted(partial, base, tokenizer.vocabulary, witten_bell(documents, tokenizer.vocabulary))
     _, _, fingerprint = read_model(out)
     return Trained(fingerprint, len(documents), sum(map(len, documents)), skipped, remarks, refused)

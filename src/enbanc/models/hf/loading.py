@@ -4,8 +4,6 @@ import contextlib
 import shutil
 import tempfile
 from collections.abc import Iterator
-from functools import reduce
-from operator import and_
 from pathlib import Path
 from typing import Any
 
@@ -126,6 +124,8 @@ def _adapted(network: Any, folder: Path, base: Path) -> Any:
     import peft
 
     contents.require_adapter_applied(folder, base)
+    sources = [folder / peft.utils.SAFETENSORS_WEIGHTS_NAME, *contents.weight_files(base)]
+    residuals.guard(folder, sources)
     factorised = contents.unportable(folder) and digest_of(network, tables=False)
     try:
         with tempfile.TemporaryDirectory() as copy:  # PEFT maps the file, so nobody else may write to it.
@@ -141,8 +141,5 @@ def _adapted(network: Any, folder: Path, base: Path) -> Any:
     if unmatched:
         raise ModelError(f"{folder} and its base do not both have {unmatched[0]}: is it the right base?")
     if factorised:
-        sources = folder / peft.utils.SAFETENSORS_WEIGHTS_NAME, *contents.weight_files(base)
-        residuals.settle(
-            adapted, folder, factorised, reduce(and_, (x.stat().st_mode for x in sources), 0o666)
-        )
+        residuals.settle(adapted, folder, factorised, sources)
     return adapted.get_base_model().eval().requires_grad_(False)

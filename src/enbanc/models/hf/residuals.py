@@ -19,13 +19,14 @@ from safetensors.torch import save_file
 
 from enbanc.files import sync_folder
 from enbanc.models.errors import ModelError
+from enbanc.models.guarding import guard_like
 from enbanc.models.hf.lazy import opened, reader
 
 _SCRATCH, _ABANDONED_S = ".residuals-", 3600
 _log = structlog.get_logger()
 
 
-def settle(adapted: Any, folder: Path, base: bytes, mode: int) -> None:
+def settle(adapted: Any, folder: Path, base: bytes, sources: list[Path]) -> None:
     """Use the folder's residuals, or else leave it these. `base` is a digest of the weights from before."""
     layers = {name: each for name, each in adapted.named_modules() if getattr(each, "lora_A", None)}
     weights = {name: each.get_base_layer().weight for name, each in layers.items()}
@@ -36,7 +37,7 @@ def settle(adapted: Any, folder: Path, base: bytes, mode: int) -> None:
     path = folder / f"residuals-{hashlib.sha256(base + recipe).hexdigest()[:16]}"
     if not path.exists():
         try:
-            _write(path, {name: reader(weight)(...).contiguous() for name, weight in weights.items()}, mode)
+            _write(path, {name: reader(each)(...).contiguous() for name, each in weights.items()}, sources)
         except (OSError, RuntimeError, SafetensorError) as error:
             _log.warning("this model cannot be moved to another kind of processor", reason=str(error))
         return
@@ -54,6 +55,15 @@ def settle(adapted: Any, folder: Path, base: bytes, mode: int) -> None:
         ) from error
 
 
+def guard(folder: Path, sources: list[Path]) -> None:
+    """The base may have been closed to others since they were written."""
+    for path in folder.glob("residuals-*"):
+        try:
+            guard_like(path, sources)
+        except OSError as error:  # A refusal would close it to nobody.
+            _log.error("this file shows the base to others, and must be closed by hand", reason=str(error))
+
+
 def _checksum(path: Path, name: str, tensor: torch.Tensor) -> str:
     """It covers the file's name too, which stands for the base."""
     digest = hashlib.sha256(f"{path.name} {name} {tensor.dtype}".encode())
@@ -61,7 +71,7 @@ def _checksum(path: Path, name: str, tensor: torch.Tensor) -> str:
     return digest.hexdigest()
 
 
-def _write(path: Path, tensors: dict[str, torch.Tensor], mode: int) -> None:
+def _write(path: Path, tensors: dict[str, torch.Tensor], sources: list[Path]) -> None:
     for left in path.parent.glob(f"{_SCRATCH}*"):  # by a load that was killed
         if time.time() - left.stat().st_mtime > _ABANDONED_S:
             shutil.rmtree(left, ignore_errors=True)
@@ -70,7 +80,8 @@ def _write(path: Path, tensors: dict[str, torch.Tensor], mode: int) -> None:
     checksums = {name: _checksum(path, name, tensor) for name, tensor in tensors.items()}
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=_SCRATCH) as scratch:
         save_file(tensors, whole := Path(scratch, path.name), checksums)
-        whole.chmod(mode)
+        whole.chmod(0o644)
+        guard_like(whole, sources)
         sync_folder(whole)
         os.replace(whole, path)
     sync_folder(path.parent)
