@@ -183,9 +183,13 @@ async def test_a_dispute_outlives_coordinators_that_die_in_an_outage(tmp_path: P
                 await consortium.start(MULLER, "worker", "--config", f"{MULLER}/worker.toml")
             if dying != "its finder":
                 await consortium.start_node(COORDINATORS[0])
-            while (await Standings(store).read()).disputes.keys() != TWINS or held(consortium):
+            while (await Standings(store).read()).disputes.keys() != TWINS:
                 assert consortium.log(MULLER).count("event=attached") == seated
                 await asyncio.sleep(0.05)
+            assert len(held(consortium)) >= len(TWINS)
+            await Standings(store).settle(ServerId(MULLER, 1))
+            await until(lambda: all(file.name.startswith("dispute-0-") for file in held(consortium)))
+            assert held(consortium) and consortium.log(MULLER).count("event=attached") == seated
 
 
 @pytest.mark.parametrize("trusted", [{ServerId(MULLER, 0)}, TWINS], ids=["one", "both"])

@@ -9,10 +9,10 @@ from enbanc.config import WorkerConfig
 from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.store.tables.standing import ServerId, Standings, Tenure
 from enbanc.wire.identity.credentials import Role
-from enbanc.wire.link import Notice, Serve
+from enbanc.wire.link import Notice, Offers, Serve
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Worker
-from tests.coordinator.court import HELLO, Court, Server, until
+from tests.coordinator.court import HELLO, OFFER, Court, Server, until
 from tests.worker.test_holdings import flat
 
 SERVER = ServerId("a", 0)
@@ -146,3 +146,61 @@ async def test_a_twin_that_missed_a_dispute_drops_what_it_took(court: Court, mis
         assert lanes_when_dropped == [present]
     finally:
         running.cancel()
+
+
+@pytest.mark.parametrize("restarts", ["nobody", "the coordinator", "both"])
+async def test_a_dispute_outlives_a_restore_of_the_store(court: Court, restarts: str) -> None:
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
+    credentials = court.issue(Role.FIRM, "a")
+
+    def start() -> tuple[Worker, asyncio.Task[bool]]:
+        worker = Worker(config, credentials, Holdings({"m": flat("model-a")}, 1))
+        return worker, asyncio.create_task(worker.run(asyncio.Event()))
+
+    worker, running = start()
+    try:
+        await until(lambda: worker.routes)
+        court.links.on_dispute({SERVER: "it disagreed"}, None)
+        await vetting.review()
+        court.links.servers[SERVER].send(Notice("all has been said"))
+        await until(lambda: "all has been said" in worker.notices.values())
+        for kind in "dispute", "tenure":
+            await court.store.registry.delete(f"standing/{kind}/{SERVER}")
+        assert not (await standings.read()).disputes
+        if restarts == "both":
+            running.cancel()
+            await until(lambda: not court.links.servers)
+        if restarts != "nobody":
+            for link in list(court.links.servers.values()):
+                link.close("the coordinator stops")
+            court.restart()
+            vetting = Vetting(court.store, court.links)
+        if restarts == "both":
+            worker, running = start()
+        await until(lambda: court.links.servers)
+        for _ in range(3):
+            await vetting.review()
+            assert SERVER in court.links.disputed and not court.panel.seats
+        await standings.settle(SERVER)
+        await vetting.review()
+        await until(lambda: running.done() or court.panel.seats)
+        assert running.done() == (restarts != "both")  # Only a process that was accused must end.
+        await until(lambda: not list(credentials.folder.glob("dispute-*")))
+    finally:
+        running.cancel()
+
+
+@pytest.mark.parametrize("standing", ["in dispute", "spent"])
+async def test_a_barred_server_pins_no_probes_of_a_new_model(court: Court, standing: str) -> None:
+    vetting, server = await accuse(court)
+    if standing == "spent":
+        await Standings(court.store).settle(SERVER)
+        await vetting.review()
+    panel, wrong = court.convene("model-b"), replace(OFFER, model="model-b", probe="wrong")
+    server.send(Offers([wrong]))
+    link = court.links.servers[SERVER]
+    await until(lambda: link._is_usable(wrong))  # The store has been asked about it.
+    assert await court.store.registry.get("probe/a/model-b") is None
+    await court.join(replace(HELLO, server=1, process=3, offers=[replace(wrong, probe="right")]))
+    await until(lambda: panel.seats)

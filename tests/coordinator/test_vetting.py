@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.domain.settings import Settings
 from enbanc.store.tables.standing import ServerId, Standings
-from enbanc.wire.link import Accused, Echo, Recorded, Serve, ServerReport
+from enbanc.wire.link import Accused, Echo, Serve, ServerReport, Settled
 from enbanc.worker.accusations import Accusations
 from enbanc.worker.scorer import Scorer
 from tests.coordinator.court import HELLO, Court, Server, until
@@ -28,13 +28,17 @@ async def before(server: Server, last: type) -> list[object]:
     return got
 
 
-async def test_a_server_hears_at_once_of_its_twins_dispute_and_then_that_it_is_recorded(court: Court) -> None:
+async def test_a_server_hears_at_once_of_its_twins_dispute_and_then_that_it_is_settled(court: Court) -> None:
     vetting, server = Vetting(court.store, court.links), await court.join(HELLO)
     await before(server, Serve)
     court.links.on_dispute({TWIN: "it disagreed"})
+    *_, accused = await before(server, Accused)
     await vetting.review()
-    *_, accused, recorded = await before(server, Recorded)
-    assert (accused.server, recorded) == (1, Recorded(accused))
+    server.send(ServerReport(sent_at=1))
+    assert Settled(accused) not in await before(server, Echo)
+    await Standings(court.store).settle(TWIN)
+    await vetting.review()
+    assert (accused.server, (await before(server, Settled))[-1]) == (1, Settled(accused))
 
 
 @pytest.mark.parametrize("doubt", ["none", "a dispute", "a failed probe"])
@@ -92,7 +96,7 @@ async def test_a_settled_dispute_that_a_server_still_holds_is_not_opened_again(c
     server = await court.join(replace(HELLO, accused=(Accused(0, 7),)))
     await until(lambda: SERVER in court.links.disputed)
     await vetting.review()
-    assert Recorded(Accused(0, 7)) in await before(server, Serve)
+    assert Settled(Accused(0, 7)) in await before(server, Serve)
     assert not (await standings.read()).disputes
 
 
@@ -171,7 +175,7 @@ async def test_no_reading_of_the_disputes_waits_for_caps_to_be_saved(court: Cour
     assert (await standings.read()).caps.keys() == {SERVER}
 
 
-def test_a_server_that_cannot_write_holds_a_dispute_until_it_is_recorded(tmp_path) -> None:
+def test_a_server_that_cannot_write_holds_a_dispute_until_it_is_settled(tmp_path) -> None:
     (tmp_path / "file").touch()
     accusations, accused = Accusations(tmp_path / "file"), Accused(0, 7)
     accusations.hold(accused)

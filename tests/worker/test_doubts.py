@@ -10,7 +10,7 @@ from enbanc.config import WorkerConfig
 from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.domain.settings import Settings
 from enbanc.wire.identity.credentials import Credentials, Role
-from enbanc.wire.link import Accused, Recorded
+from enbanc.wire.link import Accused, Settled
 from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
 from tests.coordinator.court import Court, until
@@ -35,7 +35,7 @@ async def test_a_servers_next_process_repeats_a_doubt_before_it_is_seated(court:
         model.wrong = True
         await asyncio.gather(failing, return_exceptions=True)
     else:
-        for message in Accused(1, 7), Recorded(Accused(1, 7)):
+        for message in Accused(1, 7), Settled(Accused(1, 7)):
             node.Uplink(first).on_message(message)
     monkeypatch.undo()
     seats_when_distrusted = []

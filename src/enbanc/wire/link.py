@@ -55,7 +55,7 @@ _Offers = Annotated[list[Offer], Meta(max_length=2 * MAX_MODELS)]
 
 
 class Accused(msgspec.Struct, tag=42, frozen=True):
-    """A server of this firm is in a dispute that the store may not have. Its servers pass this on."""
+    """A server of this firm is in a dispute. Its servers hold this until it is settled, and pass it on."""
 
     server: _Server
     dispute: _Count
@@ -80,6 +80,8 @@ class Hello(msgspec.Struct, tag=1):
     linked: tuple[_Name, ...] = ()
     """The coordinators that it already has. Behind a balancer it cannot know whom it is dialling."""
     doubts: frozenset[Doubt] = frozenset()
+    has_served: bool = False
+    """Whether any coordinator has seated this process."""
 
 
 class Welcome(msgspec.Struct, tag=50):
@@ -262,8 +264,8 @@ class Needed(msgspec.Struct, tag=19):
     models: frozenset[str]
 
 
-class Recorded(msgspec.Struct, tag=43):
-    """The store has this dispute, or the operator has settled it, so no server need hold it."""
+class Settled(msgspec.Struct, tag=43):
+    """A hearing or the operator has ended this dispute, so no server need hold it."""
 
     accused: Accused
 
@@ -303,5 +305,5 @@ ToWorker = (
     | Evaluate
     | Claim
     | Accused
-    | Recorded
+    | Settled
 )

@@ -1,4 +1,4 @@
-"""The firm's disputes that the store may not have yet. A server holds them, since coordinators can die."""
+"""The firm's open disputes. A server holds them, since a coordinator can die and a store be restored."""
 
 from pathlib import Path
 
@@ -16,7 +16,7 @@ class Accusations:
 
     def __init__(self, folder: Path) -> None:
         self.held: set[Accused] = set()
-        self._recorded: set[Accused] = set()
+        self._settled: set[Accused] = set()
         self._folder = folder
         for file in folder.glob("dispute-*.json"):
             try:
@@ -25,7 +25,7 @@ class Accusations:
                 _log.error("a dispute cannot be read", file=str(file), reason=str(error))
 
     def is_news(self, accused: Accused) -> bool:
-        return accused not in self.held and accused not in self._recorded
+        return accused not in self.held and accused not in self._settled
 
     def hold(self, accused: Accused) -> None:
         self.held.add(accused)
@@ -36,12 +36,12 @@ class Accusations:
 
     def drop(self, accused: Accused) -> None:
         """A coordinator that cannot reach the store may go on repeating it, which is no news."""
-        self._recorded.add(accused)
+        self._settled.add(accused)
         self.held.discard(accused)
         try:
             self._file(accused).unlink(missing_ok=True)
         except OSError as error:
-            _log.error("a recorded dispute cannot be removed", reason=str(error))
+            _log.error("a settled dispute cannot be removed", reason=str(error))
 
     def _file(self, accused: Accused) -> Path:
         return self._folder / f"dispute-{accused.server}-{accused.dispute}.json"

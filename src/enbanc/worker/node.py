@@ -43,11 +43,11 @@ from enbanc.wire.link import (
     Needed,
     Notice,
     Offers,
-    Recorded,
     Release,
     Revocations,
     Serve,
     ServerReport,
+    Settled,
     ToWorker,
     Welcome,
 )
@@ -137,6 +137,7 @@ class Worker:
         self.notices: dict[str, str] = {}
         self.spent = asyncio.Event()
         """As in a coordinator's `Notice`."""
+        self.has_served = False
         self.accusations = Accusations(credentials.folder)
         self._kept_doubts = KeptDoubts(credentials.folder, config.server)
         self._taken_and_dropped = 0
@@ -484,6 +485,7 @@ class Uplink(Channel[ToWorker]):
             audits=config.audits,
             release=RELEASE,
             process=worker.dialler.process,
+            has_served=worker.has_served,
             evaluations=config.evaluations,
             accused=tuple(worker.accusations.held),
             linked=worker.dialler.linked,
@@ -498,7 +500,7 @@ class Uplink(Channel[ToWorker]):
                 served = with_bans(worker.holdings.models[model], banned)
                 self.frames.max_payload = link.MAX_REQUEST
                 feed = self._feeds[lane] = next(worker.feed_ids)
-                worker.routes[feed] = self, lane, model
+                worker.routes[feed], worker.has_served = (self, lane, model), True
                 worker.scorer.attach(feed, served)
                 _log.info("attached", to=self.identity.name, model=model)
             case Welcome(firms_root):
@@ -553,7 +555,7 @@ class Uplink(Channel[ToWorker]):
                         uplink.send(message)
                     worker.accusations.hold(message)
                     worker.witness((message.server, message.dispute))
-            case Recorded(accused):
+            case Settled(accused):
                 worker.accusations.drop(accused)
             case Revocations(pem):
                 worker.credentials.learn(pem)

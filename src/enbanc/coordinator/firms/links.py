@@ -426,7 +426,8 @@ class Downlink(Channel[FromWorker]):
             if isinstance(offer, str):
                 objections.append(offer)
             elif (claim := self._claim(offer)) not in links.probes:
-                self._run(self._compare(claim, pin=True))
+                if not (barred or spent):  # What it pinned would bind its firm's sound servers for good.
+                    self._run(self._compare(claim, pin=True))
             elif not links.probes[claim]:
                 differs = "scores the probes differently" + ", or is configured otherwise," * bool(claim[-1])
                 objections.append(f"model {offer.model} {differs} here than it first did")
@@ -567,7 +568,7 @@ class Downlink(Channel[FromWorker]):
     def _sit(self, panel: Panel, hello: Hello, offer: Offer) -> None:
         lane, seat = self._next_lane, next(self._links.ids)
         self._next_lane += 1
-        self._lanes[lane] = panel, seat
+        self._lanes[lane], hello.has_served = (panel, seat), True
         self.frames.max_payload = link.MAX_ANSWER
         banned = panel.roster.vocabulary.banned
         self.send(Serve(lane, offer.model, None if banned == offer.vocabulary.banned else banned))

@@ -1,6 +1,7 @@
 """Shares, through the store, which servers are in dispute and how much each one discloses.
 
-Until the store has a dispute, the firm's servers hold it, and tell every coordinator that could use them.
+Until a dispute is settled, the firm's servers hold it too, and tell every coordinator that could use them.
+So neither a coordinator's death nor a restore of the store ends it. See journal/lasting-disputes.md.
 """
 
 import asyncio
@@ -16,8 +17,8 @@ import structlog
 from enbanc.coordinator.firms.hearings import Hearings
 from enbanc.coordinator.firms.links import DisputeCase, Links
 from enbanc.store import Store
-from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
-from enbanc.wire.link import Accused, Recorded
+from enbanc.store.tables.standing import Cap, ServerId, Standing, Standings, Tenure
+from enbanc.wire.link import Accused, Settled
 
 PERIOD_S = 0.25
 _FRESH_S = 1.0
@@ -39,6 +40,8 @@ class Vetting:
         self._unsaved: dict[tuple[ServerId, int], str] = {}
         """The reasons, by server and dispute."""
         self._known: defaultdict[ServerId, set[int]] = defaultdict(set)
+        self._held: set[tuple[ServerId, int]] = set()
+        """The disputes that servers hold, until we have told them that one is settled."""
         self._new_caps: dict[ServerId, Cap] = {}
         """Those that the latest reading lacked."""
         self._read_at = -math.inf
@@ -52,7 +55,7 @@ class Vetting:
 
     async def announce(self) -> None:
         """For servers that have connected since. It is apart from `review`, which waits for the store."""
-        for server, number in self._unsaved:
+        for server, number in self._held:
             self._tell(server.firm, Accused(server.number, number))
 
     async def catch_up(self) -> None:
@@ -70,7 +73,6 @@ class Vetting:
         for (server, number), reason in list(self._unsaved.items()):
             await self._standings.dispute(server, reason, number, overrule=reason != _HEARSAY)
             del self._unsaved[server, number]
-            self._tell(server.firm, Recorded(Accused(server.number, number)))
         while self._acquitted and self._acquitted[0] not in self._unsaved:
             await self._standings.acquit(*self._acquitted[0])
             del self._acquitted[0]
@@ -81,6 +83,7 @@ class Vetting:
             links.note_tenure(server, tenure, began)
         for server, number in earlier:
             links.doubt(server.firm, [(server.number, number)])
+        self._reconcile(stored)
         links.suspend(self._reasons() | stored.disputes)
         links.vetted(began)
         self._read_at = began
@@ -95,6 +98,12 @@ class Vetting:
         self._new_caps = dict(present.items() - stored.caps.items())
         if self._new_caps:
             self.caps_changed.set()
+        for server in stored.disputes:
+            # A restored store may not know the process. Then trust would not make it restart.
+            link, tenure = links.servers.get(server), stored.tenures.get(server, Tenure())
+            hello = link.hello if link else None
+            if hello and hello.has_served and hello.process not in tenure.seated + tenure.spent:
+                await self._standings.take_number(server, hello.process, ())
 
     async def save_caps(self) -> None:
         """It is apart from `review`, for which commits wait."""
@@ -123,15 +132,29 @@ class Vetting:
         for accused in accusations:
             server, number = ServerId(firm, accused.server), accused.dispute
             if number in self._known[server]:
-                if (server, number) not in self._unsaved:
-                    self._tell(firm, Recorded(accused))
+                self._held.add((server, number))
             elif len(self._known[server]) < _MOST_HEARD or server not in self._links.disputed:
                 self._note(server, number, _HEARSAY)
         self._links.suspend(self._reasons() | self._links.disputed)
 
+    def _reconcile(self, stored: Standing) -> None:
+        """A dispute that servers hold and the store does not is either settled, or was lost by a restore."""
+        for server, tenure in stored.tenures.items():
+            if tenure.disputes:
+                self._known[server].update(tenure.disputes)
+        for server, number in self._held - self._unsaved.keys():
+            if server in stored.disputes:
+                continue
+            if number in stored.tenures.get(server, Tenure()).disputes:
+                self._held.remove((server, number))
+                self._tell(server.firm, Settled(Accused(server.number, number)))
+            else:
+                self._note(server, number, _HEARSAY)
+
     def _note(self, server: ServerId, number: int, reason: str) -> None:
         self._unsaved[server, number] = reason
         self._known[server].add(number)
+        self._held.add((server, number))
         self._links.doubt(server.firm, [(server.number, number)])
         self._tell(server.firm, Accused(server.number, number))
         self.hurry.set()
