@@ -9,12 +9,14 @@ import pytest
 from enbanc.config import WorkerConfig
 from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.domain.settings import Settings
+from enbanc.lab.bench.twins import mirror_of
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Accused, Settled
 from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
 from tests.coordinator.court import Court, until
 from tests.engine.rig import Rig
+from tests.worker.summing import Summing
 from tests.worker.test_watched import Failing
 
 
@@ -72,9 +74,11 @@ async def test_a_twin_that_keeps_failing_cannot_keep_a_text_from_being_read(cour
         worker.doubt(frozenset([(1, process)]))
     assert forget.call_count == 2
     now, spells = time.monotonic(), []
-    for _ in range(3):
+    mirror = worker.scorer._mirrors[0] = mirror_of(Summing(), 0, 1, 100)
+    for handle in 7, 7, 7, 8, 8:  # The first text ends in the third spell.
+        mirror.forest.slots["handle"] = handle
         for _ in "a dispute", "a failed probe":
             exchange.shun(1, now)
         spells.append(round((ends_at := exchange._shunned_until[1]) - now))
         now = ends_at
-    assert spells == [60, 120, 240]
+    assert spells == [60, 120, 240, 60, 120]

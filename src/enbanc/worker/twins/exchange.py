@@ -6,7 +6,7 @@ whatever has been late for much longer than reading would take.
 """
 
 import math
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -77,7 +77,8 @@ class Exchange:
         self._mirrors, self._tuning = mirrors, tuning
         self._twins: dict[int, _Twin] = {}
         self._shunned_until: defaultdict[int, float] = defaultdict(lambda: -math.inf)
-        self._shunnings: Counter[int] = Counter()
+        self._spells: dict[int, tuple[float, set[int]]] = {}
+        """How long each twin was last shunned for, and the sessions that were open when that began."""
         self._spoilt: deque[tuple[int, Mirror, Records]] = deque()
         """What the model has refused. Its thread adds to it."""
         self._sent_at = self._reviewed_at = -math.inf
@@ -105,11 +106,15 @@ class Exchange:
     def shun(self, number: int, now: float) -> None:
         """Take nothing from that twin for a while, even if it is linked anew.
 
-        A twin that has been trusted again in vain gets twice as long, so that any text is read in the end.
+        If a session from its last spell is still open, it gets twice as long, so that any text is read in
+        the end. Otherwise that spell was long enough.
         """
         if now >= self._shunned_until[number]:
-            self._shunnings[number] += 1
-        self._shunned_until[number] = now + _SHUNNED_S * 2 ** (self._shunnings[number] - 1)
+            slots = [mirror.forest.slots for mirror in self._mirrors.values()]
+            handles = {handle for each in slots for handle in each["handle"][each["size"] > 0].tolist()}
+            spell_s, interrupted = self._spells.get(number, (0.0, set()))
+            self._spells[number] = 2 * spell_s if handles & interrupted else _SHUNNED_S, handles
+        self._shunned_until[number] = now + self._spells[number][0]
 
     def withhold(self, now: float) -> None:
         """Give nothing to any twin for a while."""
