@@ -82,6 +82,11 @@ class Model(ABC):
     """
     unportable = ""
     """Why other processors would give other scores, if so. It then enters no roster for the first time."""
+    fixed_arrays: Sequence[NDArray[Any]] = ()
+    """The weights and tables that it scores with, as contiguous arrays that never change once it is loaded.
+
+    A worker digests them again and again, on another thread, and exits if a bit has flipped.
+    """
     formers: Sequence["Model"] = ()
     """The same model under each other fingerprint that an earlier release gave it, and a roster may have."""
 

@@ -4,10 +4,11 @@ import asyncio
 import math
 from collections.abc import Callable, Container, Mapping, Sequence, Set
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import structlog
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from enbanc.errors import ConfigError
 from enbanc.models.base import Model
@@ -15,6 +16,7 @@ from enbanc.models.firms import load_model
 from enbanc.models.offers import offers_of
 from enbanc.wire.link import MAX_MODELS, Offer
 from enbanc.worker.pool import Limits, Pool, Pooled
+from enbanc.worker.seals import digest_of_weights
 from enbanc.worker.threads import guarded
 from enbanc.worker.watched import Watched, unsound
 
@@ -31,6 +33,9 @@ class _Held(NamedTuple):
     models: dict[str, Model]
     pools: dict[str, Pool]
     watched: dict[str, Watched]
+    weights: Sequence[NDArray[Any]]
+    digest: bytes
+    """Of those weights, as they were loaded."""
 
 
 class Holdings:
@@ -100,6 +105,12 @@ class Holdings:
             if (tokens := watched.prove(held.models[name], fully=name in fully))
         ]
 
+    def check_weights(self) -> None:
+        """Raise Unsound if any has changed. Probes read few of them. It may run beside the passes."""
+        for held in list(self._held.values()):
+            if digest_of_weights(held.weights) != held.digest:
+                raise unsound(held.offers[0].model, "its weights have changed in memory")
+
     def withdraw(self, model: str, in_use: Set[str] | None) -> bool:
         """Drop a model that has gone wrong, if no roster needs it and another remains."""
         folders = {folder: held for folder, held in self._held.items() if model in held.models}
@@ -156,7 +167,8 @@ class Holdings:
 
     def _hold(self, model: Model) -> _Held:
         """Fingerprints whose states have another size have caches of their own, as a second model would."""
-        held, pools = _Held([], {}, {}, {}), dict[int, Pool]()
+        held = _Held([], {}, {}, {}, model.fixed_arrays, digest_of_weights(model.fixed_arrays))
+        pools = dict[int, Pool]()
         for offer in offers_of(model, self._coordinators):
             name = offer.model
             held.models[name] = held.watched[name] = each = Watched(model.by_fingerprint()[name], offer.probe)

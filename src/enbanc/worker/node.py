@@ -84,6 +84,8 @@ _RESTING_TURNS = 1 + round(link.REST_S / _REPORT_S)
 _FOLLOW_S = 1.0
 _PROBE_S = 10.0
 """How often all the probes are scored, busy or idle. A short one follows every pass."""
+_WEIGHTS_S = 10.0
+"""Between two digests of all the weights. Each reads as much memory as one pass does."""
 _LEASE_S = 0.05
 _QUIET_S = 3.0
 """A coordinator that has been silent for this long keeps only the room that no other wants."""
@@ -211,7 +213,7 @@ class Worker:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
             jobs += [self._follow_settings(), self._leases(), Watch(self, self._report).run(), self._probes()]
-            jobs += [self._record.keep()] if self._record else []
+            jobs += [self._check_weights(), *([self._record.keep()] if self._record else [])]
             tasks = [group.create_task(job) for job in jobs]
             ends = [group.create_task(event.wait()) for event in (stop, self.spent)]
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
@@ -268,6 +270,15 @@ class Worker:
                 raise
             return False
         return True
+
+    async def _check_weights(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_WEIGHTS_S)  # Not at a tick, so that servers on one machine take turns.
+            try:
+                await asyncio.to_thread(self.holdings.check_weights)
+            except Unsound as error:
+                if not self.holdings.withdraw(error.model, self._in_use()):
+                    raise
 
     async def _leases(self) -> NoReturn:
         told: dict[int, Lease] = {}

@@ -1,8 +1,9 @@
-"""Digests of states that wait outside a model: parked, in the prefix cache, or on their way to a twin."""
+"""Digests of a model's weights, and of states that are parked, cached or on their way to a twin."""
 
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +45,15 @@ def _digests(states: States) -> _Digests:
 
 def digest_of(states: States) -> int:
     return zlib.crc32(_digests(states).astype("<u8").tobytes())
+
+
+def digest_of_weights(arrays: Sequence[NDArray[Any]]) -> bytes:
+    """Nothing is copied but each array's last odd bytes."""
+    digests = []
+    for whole in map(bytes_of, arrays):
+        edge = len(whole) - len(whole) % 4
+        digests += [_digests(part[None]).tobytes() for part in (whole[:edge], whole[edge:]) if len(part)]
+    return b"".join(digests)
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,10 +2,11 @@
 
 import hashlib
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from enbanc.decoding.arrays import F32
 from enbanc.models.hf.matmul import Panels
@@ -85,6 +86,11 @@ class Graph:
             or (step.weights and step.weights.integer)
             for step in self.steps
         )
+
+    def fixed_arrays(self) -> list[NDArray[Any]]:
+        """Every constant and matrix, and each once."""
+        matrices = {id(step.weights): step.weights.lines for step in self.steps if step.weights}
+        return [*self.constants.values(), *matrices.values()]
 
     def digest(self) -> bytes:
         """Of every step, with its constants and weights. Rosters hold this form, which lacks the windows."""

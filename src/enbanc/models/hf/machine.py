@@ -196,7 +196,7 @@ class Machine:
         self._size = size
         self._group = max(layer.heads // layer.shared_heads for layer in graph.layers)
         self._value_size = max(layer.value_size for layer in graph.layers)
-        instructions = self._program.instructions
+        self.instructions = instructions = self._program.instructions
         mixtures = instructions[instructions["operation"] == EXPERTS_UP]
         needs = [scratch_floats(each["matrices"], ROWS * each["number"]) for each in mixtures]
         needs += [layer.shared_heads * (layer.key_size + layer.value_size) for layer in graph.layers]

@@ -60,6 +60,7 @@ class TransformersModel(Model):
         gc.collect()  # PyTorch's copy of the weights hangs on cycles
         self.context, self.unportable = network.context, unportable(folder)
         self._machine = Machine(network.graph, self.vocabulary.size, threads)
+        self.fixed_arrays = [*network.graph.fixed_arrays(), self._machine.instructions]
         self._lookahead = Lookahead(self._machine)
         self._lister = Lister(self.vocabulary.size, threads, self._machine.helpers)
         self._layers, self._short = network.graph.layers, network.short_context or sys.maxsize

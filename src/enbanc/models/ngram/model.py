@@ -151,7 +151,9 @@ class NgramModel(Model):
         card, self._arrays, self.fingerprint = read_model(folder)
         self.vocabulary, self.context = card.vocabulary, card.context
         unigram, banned = self._arrays.unigram, np.array(card.vocabulary.banned, np.int32)
-        self._tables = pinned(_Tables(self._arrays, new_tiers(unigram), rank(unigram), banned))
+        tiers, ranking = new_tiers(unigram), rank(unigram)
+        self._tables = pinned(_Tables(self._arrays, tiers, ranking, banned))
+        self.fixed_arrays = [*self._arrays, *tiers, *ranking, banned]
         self._thread = _PerThread(len(unigram))
         self._heads = HeadCache()
 
