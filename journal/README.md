@@ -46,6 +46,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bug-stop-5-copies.md) |
 | [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bug-stop-5-copies.md) |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
+| [lasting-disputes](lasting-disputes.md) | A firm's servers hold a dispute until it is settled, and a barred one pins nothing | Yes |
 | [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
@@ -89,6 +90,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [conventions](conventions.md) | BOS, EOS and the chat template belong to the roster | Yes |
 | [as-transformers](as-transformers.md) | A folder is read as Transformers reads it, or refused | Yes |
 | [model-folders](model-folders.md) | Everything in a folder is used or refused, and the check shows the loss | Yes |
+| [adapter-starts](adapter-starts.md) | Only adapters that are known to load exactly are served | Yes |
+| [derived-models](derived-models.md) | What is made from a model is as guarded as the model | Yes |
 
 ### The gateway
 
