@@ -3,12 +3,14 @@
 Each line is `{"text": ..., "spans": [{"text": ..., "kind": ...}]}`, and is masked alone. Every occurrence of
 a span's text is a mention. It counts as hidden only if none of its words is readable, titles and "the" aside.
 If names also have a `party`, the passage is intact when all else arrives and each party has one number.
+A `.json` file has `sentences` with slots such as {company}, and a list of names for each kind of slot.
 With `--after`, each is searched as the end of that long text file, of which the model reads only excerpts.
 """
 
 import argparse
 import asyncio
 import json
+import random
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -25,8 +27,24 @@ from enbanc.masking.match.words import HONORIFICS
 _WORD = re.compile(r"[^\W_]+")
 _SAYS_NOTHING = HONORIFICS | {"the"}
 _PLACEHOLDER = re.compile(r"(\[[^][]*\])")
+_FILLINGS = 30
 _Mentions = dict[tuple[int, int], dict[str, str]]
 """Each one's span, by its start and end."""
+
+
+def read(path: Path) -> list[dict[str, Any]]:
+    if path.suffix != ".json":
+        return [json.loads(line) for line in path.read_bytes().splitlines() if line]
+    names, rng = json.loads(path.read_bytes()), random.Random(0)
+    passages = []
+    for sentence in names["sentences"] * _FILLINGS:
+        pieces = re.split(r"\{(\w+)\}", sentence)
+        drawn = ((slot, rng.choice(names[slot.lower()])) for slot in pieces[1::2])
+        pieces[1::2] = [name.upper() if slot.isupper() else name for slot, name in drawn]
+        passages.append(
+            {"text": "".join(pieces), "spans": [{"text": x, "kind": "name"} for x in pieces[1::2]]}
+        )
+    return passages
 
 
 async def score(
@@ -113,8 +131,7 @@ if __name__ == "__main__":
     parser.add_argument("--show", action="store_true")
     parser.add_argument("--after", type=Path)
     asked = parser.parse_args()
-    lines = asked.file.read_text(encoding="utf-8").split("\n")
     before = asked.after.read_text(encoding="utf-8").rstrip() + "\n\n" if asked.after else ""
-    scores = asyncio.run(score([json.loads(line) for line in lines if line], show=asked.show, after=before))
+    scores = asyncio.run(score(read(asked.file), show=asked.show, after=before))
     for counted, (part, whole) in scores.items():
         print(f"{counted:30} {part:5} of {whole:5} {part / whole:6.1%}")
