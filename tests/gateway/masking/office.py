@@ -1,7 +1,8 @@
 """A rig for tests of what stays hidden. It finds companies by their full names only, and needs no model."""
 
+import asyncio
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
@@ -11,6 +12,7 @@ import pytest
 
 from enbanc.gateway.batches import run, runner
 from enbanc.gateway.cluster.isolation import Isolation
+from enbanc.gateway.masking import searchers
 from enbanc.gateway.masking.detector import Detector
 from enbanc.models.standins import standin_tokenizer
 from tests.gateway.batches.desk import Desk
@@ -53,3 +55,13 @@ async def office_on(address: str | Path) -> AsyncIterator[Office]:
             patch.setattr(module, name, 0.05)
         async with rig_on(address, standin_tokenizer()) as rig:
             yield Office(rig)
+
+
+def in_threads(patch: pytest.MonkeyPatch, model: object, most: int) -> None:
+    """Later detectors get so many searchers, which are threads of this process."""
+
+    async def answer(_: searchers.Searchers, work: Callable[..., object], given: object) -> object:
+        return await asyncio.to_thread(work, given, model)
+
+    patch.setattr(searchers.Searchers, "_answer", answer)
+    patch.setattr(searchers, "kernel_threads", lambda: most + 1)

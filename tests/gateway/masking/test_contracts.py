@@ -16,6 +16,7 @@ from enbanc.gateway.masking import detector
 from enbanc.lab.study.masking import score
 from enbanc.masking.detect import recogniser
 from enbanc.masking.detect.finding import find
+from tests.gateway.masking.office import in_threads
 from tests.gateway.rig import Client, Rig, Stream, until
 
 pytestmark = pytest.mark.heavy
@@ -43,7 +44,8 @@ class Searches(list[str]):
 
 @pytest.fixture
 def searches(monkeypatch: pytest.MonkeyPatch) -> Iterator[Searches]:
-    recogniser.load()
+    """Ask for it before the rig. Searches run in threads, where they can be watched."""
+    in_threads(monkeypatch, recogniser.load(), most=3)
     monkeypatch.setattr(detector, "find", searches := Searches())
     yield searches
     searches.free.set()
@@ -54,7 +56,7 @@ async def preview(user: Client, prompt: str, **fields: Any) -> str:
 
 
 async def test_a_contract_is_searched_once_for_each_user_until_she_deletes(
-    rig: Rig, searches: Searches
+    searches: Searches, rig: Rig
 ) -> None:
     draft = await rig.user.create(CONTRACT + "Add a cap.", mask=True, matter="m")
     sent = (await rig.user.get(f"/v1/sessions/{draft}"))["masking"]["prompt"].removesuffix("Add a cap.")
@@ -74,8 +76,13 @@ async def test_a_contract_is_searched_once_for_each_user_until_she_deletes(
     assert searches.count(CLAUSE.format(30)) == 2
 
 
+async def test_two_previews_of_one_text_at_once_search_it_once(searches: Searches, rig: Rig) -> None:
+    first, second = await asyncio.gather(preview(rig.user, CONTRACT), preview(rig.user, CONTRACT))
+    assert first == second and searches.count(CLAUSE.format(30)) == 1
+
+
 async def test_long_searches_tell_their_progress_and_hold_up_no_short_one(
-    rig: Rig, searches: Searches
+    searches: Searches, rig: Rig
 ) -> None:
     body = {"prompt": CONTRACT + "Now hold on."}
     refused = {

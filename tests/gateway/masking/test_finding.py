@@ -1,21 +1,17 @@
 """Detection, with the real model."""
 
-import asyncio
 import contextlib
-import json
+import itertools
 import random
 import re
-import secrets
-import threading
 from pathlib import Path
 
 import pytest
 
 from enbanc.domain.masks import LONGEST_MASK, Terms
 from enbanc.domain.request import RequestError
-from enbanc.gateway.limits.shares import Shares, Visit
 from enbanc.gateway.masking import detector
-from enbanc.lab.study.masking import score
+from enbanc.lab.study.masking import read, score
 from enbanc.masking.detect import recogniser
 from enbanc.masking.detect.finding import find
 from enbanc.masking.detect.passages import passages
@@ -23,12 +19,9 @@ from enbanc.masking.detect.recogniser import Guess
 from enbanc.masking.match.hiding import Source, hide
 
 pytestmark = pytest.mark.heavy
-TUNING, INSTRUCTIONS = (
-    [
-        json.loads(line)
-        for line in (Path(__file__).parent / f"passages/{name}.jsonl").read_bytes().splitlines()
-    ]
-    for name in ("tuning", "instructions-tuning")
+TUNING, INSTRUCTIONS, PROSE = (
+    read(Path(__file__).parent / "passages" / name)
+    for name in ("tuning.jsonl", "instructions-tuning.jsonl", "prose-tuning.json")
 )
 
 
@@ -59,7 +52,7 @@ TUNING, INSTRUCTIONS = (
 )
 def test_each_is_found_whole(text: str, expected: dict[str, str]) -> None:
     assert {
-        text[start:end]: kind for start, end, kind in find([(text, None)], recogniser.load())[0]
+        text[start:end]: kind for start, end, kind in find([(text, ())], recogniser.load())[0]
     } == expected
 
 
@@ -68,13 +61,19 @@ def test_each_is_found_whole(text: str, expected: dict[str, str]) -> None:
     ["10 to 15 million euros", "$10 and 15 million", "$10,000 to 15,000", "five or six million dollars"],
 )
 def test_a_range_in_words_is_found_whole(text: str) -> None:
-    assert find([(text, None)], recogniser.load())[0] == [(0, len(text), "Amount")]
+    assert find([(text, ())], recogniser.load())[0] == [(0, len(text), "Amount")]
 
 
 async def test_the_passages_that_detection_was_tuned_on_stay_hidden() -> None:
     shares = {what: part / whole for what, (part, whole) in (await score(TUNING)).items()}
     assert min(shares["name"], shares["address"], shares["identifier"]) > 0.97
     assert shares["other"] < 0.02
+
+
+async def test_the_names_in_prose_that_detection_was_tuned_on_stay_hidden() -> None:
+    scores = await score(PROSE[:300])
+    assert scores["name"][0] / scores["name"][1] > 0.9
+    assert scores["other"][0] < 5
 
 
 async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> None:
@@ -97,6 +96,10 @@ async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> N
         ("Quillon Ltd digs.\nForce Quillon Ltd to stop", "[Party 1] digs.\nForce [Party 1] to stop"),
         ("June Atherton starts in May.", "[Person 1] starts in May."),
         ("Under the Credit Lyonnais SA contract", "Under the [Party 1] contract"),
+        (
+            "Alliance shall pay the fee to Providence on demand.",
+            "[Party 1] shall pay the fee to [Party 2] on demand.",
+        ),
         ("Silver Birches pays rent.", "[Party 1] pays rent."),
         ("Draft a lease for Business Systems of Zentara.", "Draft a lease for [Party 1]."),
         ("make oakhurst dental llc pay the new llc", "make [Party 1] pay the new llc"),
@@ -138,7 +141,7 @@ def test_any_jumble_of_such_text_gives_spans_within_it(monkeypatch: pytest.Monke
             for at in starts
             for piece in [*pieces[at : at + rng.randrange(9)], rng.choice(pieces[-11:] + [""] * 20)]
         )
-        [found] = find([(text, None if len(text) % 2 else ())], model)
+        [found] = find([(text, ())], model)
         assert all(0 <= start < end <= len(text) for start, end, _ in found)
 
 
@@ -245,35 +248,15 @@ def test_a_passage_cannot_grow_as_it_is_made_plain(monkeypatch: pytest.MonkeyPat
     monkeypatch.setattr(
         type(model), "guess", lambda _, words, __: read.extend(words) or [Guess(0, "")] * len(words)
     )
-    find([("\ufdfa" * 1990, None)], model)
+    find([("\ufdfa" * 1990, ())], model)
     assert len("".join(read)) <= 4 * 1990
 
 
-async def test_abandoned_detections_hold_only_one_thread(monkeypatch: pytest.MonkeyPatch) -> None:
-    began, finish, shares = threading.Semaphore(0), threading.Event(), Shares()
-
-    def slow(some: list[tuple[str, None]], _: object) -> list[object]:
-        if some[0][0].startswith("slow"):
-            began.release()
-            finish.wait()
-        return [[]]
-
-    async def preview(user: str, text: str) -> None:
-        with (visit := Visit(shares)).current():
-            await visit.begin(user)
-            await finder.terms(user, text)
-
-    monkeypatch.setattr(detector, "find", slow)
-    finder = detector.Detector()
-    try:
-        first = asyncio.create_task(preview("Ada", "slow"))
-        await asyncio.to_thread(began.acquire)
-        first.cancel()
-        second = asyncio.create_task(preview("Ada", "slower"))
-        for _ in range(3):
-            async with asyncio.timeout(60):
-                await preview("Grace", secrets.token_hex())
-        second.cancel()
-    finally:
-        finish.set()
-        finder.close()
+def test_no_bit_of_a_guess_depends_on_what_else_is_read() -> None:
+    model, words = recogniser.load(), " ".join(each["text"] for each in TUNING[:12]).split()
+    cuts = itertools.accumulate([0, 1, 2, 3, 5, 7, 11, 13, 31, 33, 150, 6, 9])
+    excerpts = list(itertools.starmap(range, itertools.pairwise(cuts)))
+    together = model.guess(words, excerpts)
+    assert len(set(together)) > 250
+    for each in excerpts:
+        assert model.guess(words, [each])[each.start : each.stop] == together[each.start : each.stop]

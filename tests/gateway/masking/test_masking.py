@@ -15,7 +15,7 @@ import pytest
 
 from enbanc.client import Client as Program
 from enbanc.gateway.masking import detector
-from enbanc.masking.detect import recogniser
+from enbanc.masking.detect import encoder, recogniser
 from enbanc.masking.match.matching import Abandoned, Effort
 from tests.gateway.rig import Client, Rig, joined, until
 
@@ -56,15 +56,13 @@ async def test_an_endnotes_mark_is_no_part_of_a_found_name(rig: Rig) -> None:
     assert "raghunathan" not in sent
 
 
-@pytest.mark.parametrize(
-    "name", ["model.bin", "tokenizer.json", "head.npz", "vocabulary.json", "config.json"]
-)
+@pytest.mark.parametrize("name", [encoder.PANELS, encoder.WORDS, encoder.REST, recogniser.TOKENIZER])
 @pytest.mark.parametrize("begun", [False, True])
 async def test_masking_starts_once_the_model_has_been_copied(
     rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, begun: bool
 ) -> None:
     await asyncio.to_thread(recogniser.load)
-    model = recogniser.cache_home() / f"names-{recogniser.REVISION[:8]}"
+    model = recogniser.cache_home() / recogniser.FOLDER
     late = shutil.copytree(model, tmp_path / model.name, copy_function=os.symlink) / name
     late.unlink()
     if begun:

@@ -1,4 +1,4 @@
-"""Runs detection off the event loop, a few passages at a time, so no user waits for another's long text."""
+"""Finds the terms in a text. It shares out the passages that its user has not sent before."""
 
 import asyncio
 import hashlib
@@ -10,8 +10,8 @@ from weakref import WeakValueDictionary
 import structlog
 
 from enbanc.gateway.http.replies import ApiError
-from enbanc.gateway.limits.metering import MeteredThreads
 from enbanc.gateway.masking.cache import Cache
+from enbanc.gateway.masking.searchers import Asker, Searchers
 from enbanc.masking.detect import recogniser
 from enbanc.masking.detect.excerpts import Readings
 from enbanc.masking.detect.finding import REST, candidate_keys, find
@@ -23,10 +23,10 @@ from enbanc.masking.match.words import Ordinary
 
 _Given = TypeVar("_Given")
 _Result = TypeVar("_Result", bound=Sized)
-_READ_WHOLE = 2000
-"""The model reads all of the passages that start in so many characters. The parties are named there."""
-_JOB = 4000
-"""Characters, from which passages make a job for a thread. Texts of one job have threads of their own."""
+_LONG = 4000
+"""Characters, from which a text may not use every searcher."""
+_JOB = 1500
+"""Characters, from which passages make a job. A longer text is searched on several cores at once."""
 _LOADING_S = 20.0
 _RETRY_S = 30
 
@@ -34,8 +34,8 @@ _RETRY_S = 30
 class Detector:
     def __init__(self) -> None:
         self.cache = Cache()
-        self._threads = {is_long: MeteredThreads(2, "detect") for is_long in (False, True)}
-        self._turns: WeakValueDictionary[tuple[str, bool], asyncio.Lock] = WeakValueDictionary()
+        self._searchers = Searchers()
+        self._begun: WeakValueDictionary[tuple[str, Hashable], asyncio.Lock] = WeakValueDictionary()
         self._loading: asyncio.Future[recogniser.Recogniser] | None = None
         self._failed_at: float | None = None
 
@@ -53,15 +53,13 @@ class Detector:
         that were found before this text.
         """
         model = await self._model()
-        cut, is_long = await asyncio.to_thread(_digested, text, public), len(text) - public > _JOB
-        async with self._turns.setdefault((user, is_long), asyncio.Lock()):
-            tasks = [(digest, passage, len(passage)) for _, passage, digest in cut]
-            keys = await self._each(user, is_long, tasks, lambda some: candidate_keys(some, model))
-            searches = []
-            for (offset, passage, digest), known in zip(cut, map(Readings().familiar, keys), strict=True):
-                familiar = None if offset < public + _READ_WHOLE else known
-                searches.append(((digest, hash(familiar)), (passage, familiar), len(passage)))
-            found = await self._each(user, is_long, searches, lambda some: find(some, model), searched)
+        cut, asker = await asyncio.to_thread(_digested, text, public), Asker(user, len(text) - public > _LONG)
+        keys = await self._each(asker, candidate_keys, [(digest, part, len(part)) for _, part, digest in cut])
+        searches = [
+            ((digest, hash(familiar)), (passage, familiar), len(passage))
+            for (_, passage, digest), familiar in zip(cut, map(Readings().familiar, keys), strict=True)
+        ]
+        found = await self._each(asker, find, searches, searched)
         spans = (
             (offset + start, offset + end, kind)
             for (offset, _, _), own in zip(cut, found, strict=True)
@@ -78,33 +76,48 @@ class Detector:
         return (await self._model()).is_ordinary
 
     def close(self) -> None:
-        for threads in self._threads.values():
-            threads.shutdown(wait=False, cancel_futures=True)
+        self._searchers.close()
 
     async def _each(
         self,
-        user: str,
-        is_long: bool,
+        asker: Asker,
+        work: Callable[[list[_Given], recogniser.Recogniser], list[_Result]],
         tasks: Sequence[tuple[Hashable, _Given, int]],
-        work: Callable[[list[_Given]], list[_Result]],
         done: Callable[[int], None] = lambda _: None,
     ) -> list[_Result]:
         """What `work` makes of each task, unless it is cached. A task has a key, and its text's length."""
-        results: dict[Hashable, _Result] = {}
-        job, length = dict[Hashable, _Given](), 0
-        for number, (key, given, characters) in enumerate(tasks, 1):
-            if (cached := self.cache.get(user, key)) is None:
-                job[key], length = given, length + characters
-            else:
+        user, results = asker.user, dict[Hashable, _Result]()
+
+        def is_cached(key: Hashable) -> bool:
+            if (cached := self.cache.get(user, key)) is not None:
                 results[key] = cached
+            return cached is not None
+
+        async def run(job: dict[Hashable, _Given], length: int) -> None:
+            async with self._begun.setdefault((user, next(iter(job))), asyncio.Lock()):
+                # Another of her requests may have done the same job meanwhile.
+                if left := {key: given for key, given in job.items() if not is_cached(key)}:
+                    made = await self._searchers.run(asker, work, [*left.values()])
+                    for key, result in zip(left, made, strict=True):
+                        results[key] = result
+                        self.cache.put(user, key, result, 100 * len(result))
+            done(length)
+
+        jobs, job, length, met = [], dict[Hashable, _Given](), 0, set[Hashable]()
+        for number, (key, given, characters) in enumerate(tasks, 1):
+            if key in met or is_cached(key):
                 done(characters)
+            else:
+                job[key], length = given, length + characters
+                met.add(key)
             if job and (length >= _JOB or number == len(tasks)):
-                made = await asyncio.wrap_future(self._threads[is_long].submit(work, [*job.values()]))
-                for each, result in zip(job, made, strict=True):
-                    results[each] = result
-                    self.cache.put(user, each, result, 100 * len(result))
-                done(length)
+                jobs.append(asyncio.create_task(run(job, length)))
                 job, length = {}, 0
+        try:
+            await asyncio.gather(*jobs)
+        finally:
+            for each in jobs:
+                each.cancel()
         return [results[key] for key, _, _ in tasks]
 
     async def _model(self) -> recogniser.Recogniser:

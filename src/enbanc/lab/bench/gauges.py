@@ -23,6 +23,8 @@ _POLL_S = 0.02
 _ASKED_AT_ONCE = 200
 _STATES = {"user": "busy", "nice": "busy", "system": "busy", "irq": "busy", "softirq": "busy", "idle": "idle"}
 _STATES |= {"iowait": "awaiting_disk", "steal": "taken_by_host"}
+_HELPERS = {"enbanc.drafter": "drafter", "enbanc.masking.detect.process": "masking"}
+"""The roles of the modules that nodes run in processes of their own."""
 _Series = tuple[str, object]
 
 
@@ -108,7 +110,7 @@ def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[st
     """Add each node's CPU seconds to `counters`, and return the resident megabytes by role."""
     nodes = cluster.manifest.processes
     roles = {node.pid: node.role for node in nodes}
-    # The link emulator forks. All else that nodes start is a drafter, or the store's.
+    # The link emulator forks. All else that nodes start is in _HELPERS, or the store's.
     parents = {process.pid: process.info["ppid"] for process in psutil.process_iter(["ppid"])}
     while children := [pid for pid, parent in parents.items() if parent in roles and pid not in roles]:
         roles |= {pid: "link" if roles[parents[pid]] == "link" else "store" for pid in children}
@@ -116,7 +118,7 @@ def _read_processes(cluster: Cluster, counters: dict[_Series, float]) -> dict[st
     for pid, role in roles.items():
         with contextlib.suppress(psutil.Error):
             process = psutil.Process(pid)
-            role = "drafter" if "enbanc.drafter" in process.cmdline() else role
+            role = next((_HELPERS[word] for word in process.cmdline() if word in _HELPERS), role)
             counters[f"cpu_{role}", pid] = sum(process.cpu_times()[:2])
             resident[role] += process.memory_info().rss
     return {role: size >> 20 for role, size in resident.items()}

@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from enbanc.masking.detect.reading import Found, Reading
 from enbanc.masking.match.words import (
@@ -101,19 +101,21 @@ _LONGEST = 24
 """Words on each side of what gave it away."""
 
 
-def addresses(reading: Reading, names: list[Found]) -> Iterator[Found]:
-    """An address does not grow over any of `names`."""
+def addresses(reading: Reading, names: Iterable[Found]) -> Iterator[Found]:
+    """An address does not grow over any of `names`. Most passages have none, and then those are not drawn."""
     words = reading.words
-    barred = [
-        bool(reading.kind_at(word.start)) or any(a <= word.start < b for a, b, _ in names) for word in words
-    ]
     anchors = [
         (reading.index(found.start()), reading.index(found.end()) - 1)
         for pattern in (_ANCHOR, _NAMED_HOUSE)
         for found in pattern.finditer(reading.flat if pattern is _ANCHOR else reading.text)
     ]
-    end = 0
-    for first, last in sorted([*anchors, *_hinted(reading)]):
+    if not (anchors := sorted([*anchors, *_hinted(reading)])):
+        return
+    spans, end = list(names), 0
+    barred = [
+        bool(reading.kind_at(word.start)) or any(a <= word.start < b for a, b, _ in spans) for word in words
+    ]
+    for first, last in anchors:
         if words[last].end > end and not barred[last] and not _is_prose(reading, first, last):
             first, last = _grown(reading, barred, first, -1), _grown(reading, barred, last, 1)
             end = reading.closed(words[first].start, words[last].end)

@@ -8,14 +8,24 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from ctranslate2.specs import Activation, TransformerEncoderModelSpec, TransformerEncoderSpec
 from huggingface_hub import hf_hub_download
 from safetensors import safe_open
 from tokenizers import BertWordPieceTokenizer
 
-from enbanc.masking.detect.recogniser import HEAD, MODEL, REVISION, TOKENIZER
+from enbanc.decoding.arrays import F32, U8
+from enbanc.masking.detect.encoder import LONGEST, PANELS, REST, WORDS
+from enbanc.masking.detect.recogniser import MODEL, REVISION, TOKENIZER
+from enbanc.models.hf.integer import BLOCK
+from enbanc.models.hf.packing import Packer
 
-_LAYERS, _HEADS = 12, 12
+_LAYERS = 12
+_MATRICES = {
+    "attend": ["attention.self.query", "attention.self.key", "attention.self.value"],
+    "attended": ["attention.output.dense"],
+    "widen": ["intermediate.dense"],
+    "narrow": ["output.dense"],
+}
+_NORMS = {"attended": "attention.output.LayerNorm", "narrow": "output.LayerNorm"}
 
 
 def convert(folder: Path) -> None:
@@ -24,45 +34,40 @@ def convert(folder: Path) -> None:
     weights = hf_hub_download(MODEL, "model.safetensors", revision=REVISION)
 
     def tensor(name: str) -> Any:
-        """In 16 bits, and with the file mapped for one tensor at a time, to fit a gateway's memory."""
+        """The file is mapped for one tensor at a time, to fit a gateway's memory."""
         with safe_open(weights, "numpy") as file:
-            return file.get_tensor(name).astype(np.float16)
+            return file.get_tensor(name)
 
-    def norm(spec: Any, name: str) -> None:
-        spec.gamma, spec.beta = tensor(f"{name}.weight"), tensor(f"{name}.bias")
+    def norm(name: str) -> list[F32]:
+        return [tensor(f"{name}.weight"), tensor(f"{name}.bias")]
 
-    def linear(spec: Any, *names: str) -> None:
-        spec.weight = np.concatenate([tensor(f"{name}.weight") for name in names])
-        spec.bias = np.concatenate([tensor(f"{name}.bias") for name in names])
+    def joined(layer: str, matrix: str, part: str) -> F32:
+        return np.concatenate([tensor(f"{layer}.{name}.{part}") for name in _MATRICES[matrix]])
 
-    encoder = TransformerEncoderSpec(
-        _LAYERS, _HEADS, pre_norm=False, activation=Activation.GELU, layernorm_embedding=True
-    )
-    encoder.scale_embeddings = False
-    encoder.embeddings[0].weight = words = tensor("bert.embeddings.word_embeddings.weight")
-    positions = tensor("bert.embeddings.position_embeddings.weight")
-    encoder.position_encodings.encodings = (
-        positions + tensor("bert.embeddings.token_type_embeddings.weight")[0]
-    )
-    norm(encoder.layernorm_embedding, "bert.embeddings.LayerNorm")
-    for number, layer in enumerate(encoder.layer):
-        name = f"bert.encoder.layer.{number}"
-        linear(
-            layer.self_attention.linear[0],
-            *(f"{name}.attention.self.{part}" for part in ("query", "key", "value")),
-        )
-        linear(layer.self_attention.linear[1], f"{name}.attention.output.dense")
-        norm(layer.self_attention.layer_norm, f"{name}.attention.output.LayerNorm")
-        linear(layer.ffn.linear_0, f"{name}.intermediate.dense")
-        linear(layer.ffn.linear_1, f"{name}.output.dense")
-        norm(layer.ffn.layer_norm, f"{name}.output.LayerNorm")
-    model = TransformerEncoderModelSpec(encoder)
-    model.register_vocabulary([str(token) for token in range(len(words))])
-    model.config.unk_token, model.config.layer_norm_epsilon = "0", 1e-12
-    model.validate()
-    model.optimize(quantization="int8_float32")
-    model.save(str(folder))
-    np.savez(folder / HEAD, weight=tensor("classifier.weight"), bias=tensor("classifier.bias"))
+    layers = [f"bert.encoder.layer.{number}" for number in range(_LAYERS)]
+    np.save(folder / WORDS, tensor("bert.embeddings.word_embeddings.weight").astype(np.float16))
+    panels = [np.concatenate([_packed(joined(x, matrix, "weight")) for matrix in _MATRICES]) for x in layers]
+    np.save(folder / PANELS, panels)
+    places = tensor("bert.embeddings.position_embeddings.weight")[:LONGEST]
+    rest: dict[str, Any] = {
+        "places": places + tensor("bert.embeddings.token_type_embeddings.weight")[0],
+        "embedded.norm": norm("bert.embeddings.LayerNorm"),
+        **{f"{matrix}.bias": [joined(layer, matrix, "bias") for layer in layers] for matrix in _MATRICES},
+        **{
+            f"{matrix}.norm": [norm(f"{layer}.{name}") for layer in layers] for matrix, name in _NORMS.items()
+        },
+        **{f"head.{part}": tensor(f"classifier.{part}") for part in ("weight", "bias")},
+    }
+    np.savez(folder / REST, **rest)
+
+
+def _packed(weight: F32) -> U8:
+    """Each block's scale is rounded up to a bfloat16, so that its largest weight still fits."""
+    blocks = weight.T.reshape(-1, BLOCK, len(weight))
+    scales = ((np.abs(blocks).max(1) / 127).view(np.uint32) + 0x10000 & 0xFFFF0000).view(np.float32)
+    codes = (np.rint(blocks / scales[:, None]) + 128).astype(np.uint8).reshape(-1, len(weight))
+    panels = Packer().integers(codes.shape, 8, lambda piece: (codes[piece], scales[piece]))
+    return panels.lines.ravel().view(np.uint8).copy()
 
 
 if __name__ == "__main__":

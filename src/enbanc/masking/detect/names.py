@@ -9,7 +9,8 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from enbanc.masking.detect.reading import Found, Reading, Word, is_abstract, is_common
+from enbanc.masking.detect.excerpts import is_abstract
+from enbanc.masking.detect.reading import Found, Reading, Word, is_common
 from enbanc.masking.detect.recogniser import UNREAD
 from enbanc.masking.detect.runs import FORMS, PARTICLE, Run, runs
 from enbanc.masking.detect.sentences import (
@@ -36,6 +37,8 @@ from enbanc.masking.match.words import (
 _LIKELY, _SURE, _CERTAIN = 0.2, 0.6, 0.98
 """The model's chance from which an unusual word counts as a name, an ordinary one does, and an ordinary
 one does in a clause that is all capitals."""
+_DOUBT = 0.1
+"""From which a word at the edge of a name stays in it."""
 _KNOWN = 0.8
 """From which words with no context are a name, as Silver Lake is and Modern Slavery is not."""
 _LEADING = re.compile(rf"\b(?:{PARTICLE} |(?:al|el|d)['-]){{1,2}}\Z")
@@ -77,6 +80,7 @@ _OPENING_PHRASE = re.compile(r"\b(?:After|Before|During|On|Throughout|Under) th(
 _BEFORE_A_ROLE = re.compile(r"\b(?:an?|any|each|every|(?<!known )(?<!trading )as the) \Z")
 _CLAUSE = re.compile(r" (?:clause|provision)s?\b")
 """What follows a clause's subject, as in a Modern Slavery clause."""
+_AUXILIARY = re.compile(r"(?i) (?:shall|will|may|must|agrees|grants|makes|disclaims)\b")
 _NUMBERS = ("Identifier", "Phone")
 _OF_A_PLACE = re.compile(r"(?i)\b(?:laws?|courts?|union|company|government)\b")
 """What a place's name may go with and name no party, as in New York Law."""
@@ -175,7 +179,7 @@ def _trimmed(reading: Reading, run: Run) -> Run:
     """Without the words at its ends that have a capital only because the sentence or the whole clause has."""
     if reading.previous(run[0]) in HONORIFICS or _PERSON_BEFORE.search(reading.before(run[0].start)):
         return run
-    named = [at for at, word in enumerate(run) if word.guess.chance >= _LIKELY or word.text.lower() in BODIES]
+    named = [at for at, word in enumerate(run) if word.guess.chance >= _DOUBT or word.text.lower() in BODIES]
     if not named:
         return run
     opens = run[0].shouted or not re.search(r"[a-z,;] \Z", reading.before(run[0].start))
@@ -254,6 +258,8 @@ def _is_named(reading: Reading, word: Word, run: Run) -> bool:
     chance, kind = word.guess
     if word.guess == UNREAD:  # It was judged where the model read it.
         return False
+    if len(run) == 1 and kind != "MISC" and _stands_as_a_party(reading, word):
+        return True
     if kind != "PER" and is_abstract(word.text) and (len(run) == 1 or kind != "ORG"):
         # An English word in -ing has a verb that is known, and Xiuying has none.
         is_english = is_common(word.text) or reading.model.is_ordinary(word.text)
@@ -274,6 +280,14 @@ def _is_named(reading: Reading, word: Word, run: Run) -> bool:
     if defined and sum(not is_generic(each.text) for each in run) < 2:
         return False
     return chance >= _SURE and (kind != "MISC" or not any(is_generic(each.text) for each in run))
+
+
+def _stands_as_a_party(reading: Reading, word: Word) -> bool:
+    """Such as Alliance or Momentum, with no article: before a verb of its own, or else in mid-sentence."""
+    if reading.previous(word) in _NOT_BEFORE_A_NAME or word.guess.chance < _LIKELY:
+        return False
+    is_inside = word.text.istitle() and re.search("[a-z],? \\Z", reading.before(word.start))
+    return bool(_AUXILIARY.match(reading.flat, word.end) or (is_inside and word.guess.chance >= _KNOWN))
 
 
 def _is_label(reading: Reading, run: Run) -> bool:

@@ -5,9 +5,9 @@ import zlib
 from collections.abc import Iterator
 
 _LONGEST = 2000
-PROSE = re.compile(r"(?=[A-Z][^\n]{50})(?>[^\n]{0,40}? [a-z]+\b){4}")
+_PROSE = re.compile(r"(?=[A-Z][^\n]{50})(?>[^\n]{0,40}? [a-z]+\b){4}")
 _PROSE_EDGE = re.compile(
-    rf"\n\n(?:(?<=[a-z][.;]..)(?<=[^\n]{{102}}..)|(?<![:,]..)(?<=.{{{_LONGEST}}})(?={PROSE.pattern}))",
+    rf"\n\n(?:(?<=[a-z][.;]..)(?<=[^\n]{{102}}..)|(?<![:,]..)(?<=.{{{_LONGEST}}})(?={_PROSE.pattern}))",
     re.DOTALL,
 )
 """The end of a paragraph of prose, or well into a text its start, as when she adds words after a contract.

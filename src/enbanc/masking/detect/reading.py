@@ -2,10 +2,10 @@
 
 import bisect
 import re
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from enbanc.masking.detect.excerpts import Tokens, excerpts
+from enbanc.masking.detect.excerpts import Tokens, excerpts, is_abstract
 from enbanc.masking.detect.recogniser import Guess, Recogniser
 from enbanc.masking.match.dictionary import lemmas
 from enbanc.masking.match.words import GRAMMAR, HONORIFICS, PLACES, PUBLIC, is_among, is_generic
@@ -16,9 +16,6 @@ Found = tuple[int, int, str]
 WORD = re.compile(r"[^\W_]+")
 _TOKEN = re.compile(r"[^\W_]+|(\S)\1*|[\n\t]")
 _SHOUTING = re.compile(r"\b[A-Z]{2,}(?:[^\w\n]{1,3}[A-Z]+\b)+|\b[A-Z]{5,}\b")
-_ABSTRACT = re.compile(
-    r"(?i)\w{4,}(?:[st]ion|ity|[ae]nce|ment|ness|ing|[^e]ed|[^l]ly|lly|[ai]ble|ive|ous|ory|ic|ism)s?"
-)
 _WHERE = re.compile(r"(?:\b(?:in|at|of|the|and|or)|,) (?:[A-Z]\w+ )?\Z")
 _CONTEXT = 60
 """Characters in which a label is looked for."""
@@ -36,17 +33,13 @@ class Word(NamedTuple):
 
 
 class Reading:
-    """`text` is plain: see `spelling.py`. `flat` is the same with spaces for line breaks and tabs.
+    """`text` is plain: see `spelling.py`. `flat` is the same with spaces for line breaks and tabs."""
 
-    The model reads all of it, or given the `familiar` candidates, only excerpts around the others.
-    """
-
-    def __init__(self, text: str, model: Recogniser, familiar: Container[int] | None = None) -> None:
-        self.text, self.model = text, model
+    def __init__(self, text: str, words: list[Word], model: Recogniser) -> None:
+        self.text, self.words, self.model = text, words, model
         self.flat = text.replace("\n", " ").replace("\t", " ")
         self._kinds = [""] * len(text)
-        self.words = list(self._words(familiar)) if WORD.search(text) else []
-        self._starts = [word.start for word in self.words]
+        self._starts = [word.start for word in words]
 
     def take(self, found: Iterable[Found]) -> list[Found]:
         """Marks these as accounted for, and drops those that already were."""
@@ -91,30 +84,41 @@ class Reading:
         is_town = known and word.guess.kind == "LOC" and word.guess.chance > 0.5
         return word.text.lower() in PLACES or (is_town and bool(_WHERE.search(self.before(word.start))))
 
-    def _words(self, familiar: Container[int] | None) -> Iterator[Word]:
-        text = self.text
+
+def readings(passages: Sequence[tuple[str, Container[int]]], model: Recogniser) -> list[Reading]:
+    """Each passage comes with its familiar candidates. The model reads excerpts around the others.
+
+    It reads them in one call, since its weights take as long to fetch as a few tokens to compute.
+    """
+    cut, shown, read = [], list[str](), list[range]()
+    for text, familiar in passages:
+        tokens = tokens_of(text) if WORD.search(text) else []
         shouted = {at for found in _SHOUTING.finditer(text) for at in range(*found.span())}
-        tokens = tokens_of(text)
-        read = (
-            [range(len(tokens))] if familiar is None else excerpts(tokens, self.model.is_ordinary, familiar)
-        )
-        shown = [
-            self._calmed(token[0]) if token.start() in shouted else token[1] or token[0].strip() or ","
+        own = excerpts(tokens, model.is_ordinary, familiar)
+        read += [range(len(shown) + each.start, len(shown) + each.stop) for each in own]
+        shown += [
+            _calmed(token[0], model) if token.start() in shouted else token[1] or token[0].strip() or ","
             for token in tokens
         ]
-        end = 0
-        for token, guess in zip(tokens, self.model.guess(shown, read), strict=True):
-            if token[0][0].isalnum():
-                yield Word(
-                    token[0], *token.span(), text[end : token.start()], guess, token.start() in shouted
-                )
-                end = token.end()
+        cut.append((text, tokens, shouted))
+    guesses = iter(model.guess(shown, read))
+    return [Reading(text, list(_words(tokens, guesses, shouted)), model) for text, tokens, shouted in cut]
 
-    def _calmed(self, word: str) -> str:
-        """The model learned from news, where capitals are rare. It is shown the case of prose."""
-        if word.lower() in GRAMMAR or (is_abstract(word) and self.model.is_ordinary(word)):
-            return word.lower()
-        return word if is_among(word, PUBLIC) else word.capitalize()
+
+def _words(tokens: Tokens, guesses: Iterator[Guess], shouted: Container[int]) -> Iterator[Word]:
+    end = 0
+    for token, guess in zip(tokens, guesses, strict=False):
+        if (text := token[0])[0].isalnum():
+            start = token.start()
+            yield Word(text, start, start + len(text), token.string[end:start], guess, start in shouted)
+            end = start + len(text)
+
+
+def _calmed(word: str, model: Recogniser) -> str:
+    """The model learned from news, where capitals are rare. It is shown the case of prose."""
+    if word.lower() in GRAMMAR or (is_abstract(word) and model.is_ordinary(word)):
+        return word.lower()
+    return word if is_among(word, PUBLIC) else word.capitalize()
 
 
 def tokens_of(text: str) -> Tokens:
@@ -136,8 +140,3 @@ def is_wrap(text: str, at: int) -> bool:
 def is_common(word: str) -> bool:
     """Whether a contract or the dictionary has it."""
     return is_generic(word) or bool(lemmas(word))
-
-
-def is_abstract(word: str) -> bool:
-    """Whether it ends as Attribution and Protected do, and few names."""
-    return bool(_ABSTRACT.fullmatch(word))

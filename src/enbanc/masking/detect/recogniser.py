@@ -1,8 +1,8 @@
-"""The model that tells names from other words: BERT tuned on CoNLL-2003, run by CTranslate2."""
+"""The model that tells names from other words: BERT tuned on CoNLL-2003."""
 
 import functools
 import importlib
-import json
+import itertools
 import os
 import shutil
 import subprocess
@@ -12,22 +12,23 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from enbanc.files import build_once
 from enbanc.jit import cache_home
+from enbanc.masking.detect.encoder import Encoder
 from enbanc.masking.match.words import GENERIC, ROLES, stems
 
 MODEL, REVISION = "dslim/bert-base-NER", "d1a3e8f13f8c3566299d95fcfc9a8d2382a9affc"
-TOKENIZER, HEAD = "tokenizer.json", "head.npz"
+FOLDER, TOKENIZER = f"names-2-{REVISION[:8]}", "tokenizer.json"
 
 _KINDS = ("MISC", "PER", "ORG", "LOC")
 """After "no name", the model has two classes for each: a name's first word, and a later one."""
 _WINDOW, _OVERLAP = 128, 16
 """Tokens. The model learned from single sentences, and misses more in longer text."""
-_CORES = 4
+_BATCH = 192
+"""About so many tokens are read at once. The states of many more would not fit a core's cache."""
 _FETCH_S = 1800
-_EXTRA = ("ctranslate2", "lemminflect", "phonenumbers", "stdnum")
+_EXTRA = ("lemminflect", "phonenumbers", "stdnum")
 
 
 class RecogniserError(Exception):
@@ -46,16 +47,12 @@ UNREAD = Guess(0.0, "")
 
 class Recogniser:
     def __init__(self, folder: Path) -> None:
-        import ctranslate2
         import tokenizers
 
         self._tokenizer = tokenizers.Tokenizer.from_file(str(folder / TOKENIZER))
         self._tokenizer.no_truncation()
-        self._ends = [self._tokenizer.token_to_id(token) for token in ("[CLS]", "[SEP]")]
-        json.loads((folder / "config.json").read_bytes())  # Without it, CTranslate2 would take defaults.
-        self._encoder = ctranslate2.Encoder(str(folder), inter_threads=_CORES, intra_threads=1)
-        with np.load(folder / HEAD) as head:
-            self._weight, self._bias = head["weight"], head["bias"]
+        self._ends = self._tokenizer.encode("").ids  # Every run has these two.
+        self._encoder = Encoder(folder)
 
     def knows(self, word: str) -> bool:
         """Whether the word, in this case, is among the 23,000 commonest in English."""
@@ -78,32 +75,25 @@ class Recogniser:
             steps = range(begun, max(begun + 1, len(ids) - _OVERLAP), _WINDOW - _OVERLAP)
             windows += [slice(start, min(start + _WINDOW, len(ids))) for start in steps]
         chances = np.zeros((len(ids) + 1, len(_KINDS)))
-        windows.sort(key=lambda each: each.start - each.stop)
-        while windows:
-            # A batch is padded to its longest, and gains nothing from more tokens than a whole window has.
-            count = (_WINDOW + 2) // (windows[0].stop - windows[0].start + 2)
-            batch, windows = windows[:count], windows[count:]
-            for window, output in zip(batch, self._forward([ids[each] for each in batch]), strict=True):
-                np.maximum(chances[window], output, out=chances[window])
-        guesses = [UNREAD] * len(words)
+        (first, last), ends = self._ends, np.cumsum([each.stop - each.start + 2 for each in windows])
+        for _, numbers in itertools.groupby(range(len(windows)), lambda number: ends[number] // _BATCH):
+            batch = [windows[number] for number in numbers]
+            runs = [[first, *ids[window], last] for window in batch]
+            lengths = np.array([len(run) for run in runs])
+            classes = self._encoder.chances(np.concatenate(runs), lengths)
+            outputs = np.split(classes[:, 1::2] + classes[:, 2::2], np.cumsum(lengths))
+            for window, output in zip(batch, outputs, strict=False):
+                np.maximum(chances[window], output[1:-1], out=chances[window])
+        guesses, totals, kinds = [UNREAD] * len(words), chances.sum(1).tolist(), chances.argmax(1).tolist()
         for at, start in starts.items():
-            guesses[at] = Guess(float(chances[start].sum()), _KINDS[chances[start].argmax()])
+            guesses[at] = Guess(totals[start], _KINDS[kinds[start]])
         return guesses
-
-    def _forward(self, batch: list[list[int]]) -> list[NDArray[np.float32]]:
-        """For each piece of each window, the chance of each kind."""
-        first, last = self._ends
-        output, chances = self._encoder.forward_batch([[first, *ids, last] for ids in batch]), []
-        for ids, states in zip(batch, np.array(output.last_hidden_state), strict=True):
-            odds = np.exp(states[1 : 1 + len(ids)] @ self._weight.T + self._bias)
-            chances.append((odds[:, 1::2] + odds[:, 2::2]) / odds.sum(1, keepdims=True))
-        return chances
 
 
 @functools.cache
 def load() -> Recogniser:
     """The first call on a machine downloads 430 MB."""
-    folder = cache_home() / f"names-{REVISION[:8]}"
+    folder = cache_home() / FOLDER
     try:
         for module in _EXTRA:
             importlib.import_module(module)
