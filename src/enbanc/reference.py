@@ -15,7 +15,7 @@ from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
-from enbanc.domain.text import TextStream
+from enbanc.domain.text import TextStream, ThoughtStream
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 
@@ -27,6 +27,7 @@ class Generated(NamedTuple):
     tokens: list[int]
     text: str
     finish_reason: str
+    thought: str = ""
 
 
 def _from_rows(models: Sequence[Model], roster: Roster, rule: Rule, handle: int) -> _Choose:
@@ -105,4 +106,7 @@ def generate(
         text += stream.feed([token])[1]
         if stream.finish_reason:
             break
-    return Generated(output, text + stream.held, stream.finish_reason or "length")
+    thought = ""
+    if settings.thought:
+        thought = ThoughtStream(TextStream(tokenizer, prompt, settings)).read(output, whole=True).text
+    return Generated(output, text + stream.held, stream.finish_reason or "length", thought)

@@ -11,6 +11,16 @@ from enbanc.models.card import load_tokenizer
 from tests.gateway.rig import Rig
 from tests.models.tiny import TEMPLATE, add_conventions, byte_level_tokenizer, save_tokenizer
 
+_TURN = "<role>assistant\n{% endif %}"
+THINKS = TEMPLATE.replace(
+    _TURN, "<role>assistant\n<think>\n{{ '\\n</think>\\n\\n' if enable_thinking is false }}{% endif %}"
+)
+"""It opens a thought, and closes it again if thinking is off."""
+MAY_THINK = TEMPLATE.replace(
+    _TURN, "<role>assistant\n{{ '<think></think>' if enable_thinking is false }}{% endif %}"
+)
+"""Its models open their own thought."""
+
 
 def chat_tokenizer(folder: Path, template: str = TEMPLATE, plain=(), special=()) -> Tokenizer:
     """`plain` and `special` are tokens to add."""
@@ -19,6 +29,10 @@ def chat_tokenizer(folder: Path, template: str = TEMPLATE, plain=(), special=())
     extended.add_special_tokens(list(special))
     add_conventions(save_tokenizer(folder, extended.to_str()), template)
     return load_tokenizer(folder)
+
+
+def thinker(folder: Path, template: str = THINKS) -> Tokenizer:
+    return chat_tokenizer(folder, template, plain=["<think>", "</think>"])
 
 
 async def serve(rig: Rig, tokenizer: Tokenizer) -> None:

@@ -273,12 +273,16 @@ def _outcomes(record: Json) -> Iterator[tuple[str, str, str]]:
         return
     for choice in body.get("choices") or [body]:
         if "output" in choice:
-            text = choice["output"][0]["content"][0]["text"]
+            text = choice["output"][-1]["content"][0]["text"]
         else:
             text = choice["message"]["content"] if "message" in choice else choice["text"]
         remarks = ["cut off"] * (
             choice.get("finish_reason") == "length" or choice.get("status") == "incomplete"
         )
+        if not text and (
+            len(choice.get("output", ())) > 1 or choice.get("message", {}).get("reasoning_content")
+        ):
+            remarks.append("no clause: the models had not finished thinking")
         if unknown := choice.get("unknown_placeholders"):
             remarks.append(f"replace before use: {', '.join(unknown)}")
         yield text, "; ".join(remarks), choice.get("session", body["id"])

@@ -147,7 +147,7 @@ def generate(
         session = _start(start, interrupted, canceller)
     try:
         remote.note(f"session {session.id}, seed {session.seed}")
-        done = _follow(client, session, quiet=as_json)
+        done, only_thought = _follow(client, session, quiet=as_json)
     except (KeyboardInterrupt, OSError):
         if resume is None:
             canceller.cancel(session.id)
@@ -162,7 +162,9 @@ def generate(
         remote.note(f"replace before use, since no name is known: {', '.join(done.unknown_placeholders)}")
     reason = f": {done.error}" if done.error else ""
     remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
-    raise typer.Exit(0 if done.finish_reason in ("stop", "length") else 1)
+    if only_thought:
+        remote.note("there is no clause: the models had not finished thinking")
+    raise typer.Exit(0 if done.finish_reason in ("stop", "length") and not only_thought else 1)
 
 
 def _start(start: Callable[[], Session], interrupted: threading.Event, canceller: Client) -> Session:
@@ -231,20 +233,26 @@ def _published(client: Client, precedent: str) -> str:
         return ""
 
 
-def _follow(client: Client, session: Session, *, quiet: bool) -> Done:
+def _follow(client: Client, session: Session, *, quiet: bool) -> tuple[Done, bool]:
+    """Also says whether the models wrote nothing but a thought, which is never printed."""
+    has_thought = has_text = False
     for event in client.stream(session.id, on_queued=_tell_place, on_reading=_reading_teller()):
         if isinstance(event, Paused):
             remote.note(f"paused: waiting for {', '.join(event.waiting_for)}")
         elif isinstance(event, Resumed):
             remote.note("resumed")
-        elif not quiet:
-            _write(event.text)
+        else:
+            if event.thought and not has_thought:
+                remote.note("the models are thinking")
+            has_thought, has_text = has_thought or bool(event.thought), has_text or bool(event.text)
+            if not quiet:
+                _write(event.text)
         if isinstance(event, Done):
             break
     assert isinstance(event, Done)
     if not quiet:
         _write("\n")
-    return event
+    return event, event.thought_tokens > 0 and not has_text
 
 
 def _tell_place(queued: Queued) -> None:

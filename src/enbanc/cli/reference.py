@@ -84,7 +84,8 @@ def main(
             break
         jobs.append(_Job(models, roster, tokenizer, prompt, settings))
     for result in _results(jobs):
-        print(json.dumps({"tokens": result.tokens, "text": result.text}), flush=True)
+        thought = {"thought": result.thought} if result.thought else {}
+        print(json.dumps({"tokens": result.tokens, "text": result.text, **thought}), flush=True)
     if fault:
         raise fault
 

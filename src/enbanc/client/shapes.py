@@ -84,6 +84,8 @@ class Session(_Overview, frozen=True, kw_only=True):
     prompt_token_ids: list[int]
     tokens: list[int]
     text: str
+    thought: str = ""
+    thought_tokens: int = 0
     unknown_placeholders: list[str] = []
     carried_placeholders: list[str] = []
 

@@ -5,12 +5,14 @@ import msgspec
 from enbanc.domain.session import FinishReason
 
 
-class Commit(msgspec.Struct, frozen=True, gc=False):
+class Commit(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """Durable tokens from output position `start` on, and the text that they release."""
 
     start: int
     tokens: list[int]
     text: str
+    thought: str = ""
+    """What they release of the models' thought, which comes before the text and is no part of it."""
 
 
 class Paused(msgspec.Struct, frozen=True):
@@ -48,6 +50,9 @@ class Done(msgspec.Struct, frozen=True, omit_defaults=True):
     error: str | None = None
     unknown_placeholders: list[str] = []
     """Those in the session's whole text that the models made up, and that no name could replace."""
+    thought: str = ""
+    """The end of a thought that was stopped."""
+    thought_tokens: int = 0
 
 
 Event = Commit | Paused | Resumed | Done

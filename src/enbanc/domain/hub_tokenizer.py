@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from enbanc.domain.conversation import ChatFormat
+from enbanc.domain.switches import Switches
 from enbanc.domain.tokenizer import SAMPLE, Split, Tokenizer, fallback_piece, fingerprint_of
 from enbanc.domain.turn import TemplateKwargs, Turn, today
 
@@ -200,9 +201,11 @@ class _Chat:
 
         self._pieces = pieces
         self._template = Template(packed.template, packed.names, packed.rendering)
-        self.format = ChatFormat(self._template)
         self._own_characters = set(packed.template).union(*packed.names.values())
         added = model.get_added_tokens_decoder()
+        banned = {added[token].content for token in added if not pieces[token]}
+        spelt = [added[token].content for token in sorted(added)]
+        self.format = ChatFormat(self._template, Switches(self._template, packed.template, spelt, banned))
         self._plain = {token: _spelt_out(token, pieces, added) for token in self._turn_marks(model)}
         controls = {token: added[token] for token in added if not pieces[token] or token in self._plain}
         self._spellings = {added[token].content: pieces[token].decode() for token in controls}

@@ -14,6 +14,7 @@ from typing import Annotated, ClassVar, Literal, TypeVar
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.conversation import Plan
 from enbanc.domain.layouts import is_revision
 from enbanc.domain.masks import AskedTerms, Mask
 from enbanc.domain.prompts import for_models, tidy
@@ -223,12 +224,12 @@ def resolve_tidied(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
     field = "messages" if request.messages else "prompt"
-    variables = _template_variables(request)
+    plan = Plan((), _template_variables(request))
     space_in_prompt = for_models(request.open_text) != request.open_text
     rule = _rule(request, space_in_prompt=space_in_prompt)
     try:
         if request.messages:
-            prompt = _message_tokens(request, variables, rule, chat, split)
+            prompt, plan = _message_tokens(request, plan.variables, rule, chat, split)
         else:
             prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
     except ValueError as error:
@@ -245,6 +246,7 @@ def resolve_tidied(
         raise Overlong(message, "max_tokens", prompt, roster.context - request.max_tokens)
     # A revision writes its clause out again, and may add as much.
     default = max(request.default_max_tokens, 2 * len(prompt) * is_revision(request.messages))
+    default = room if plan.thinks else default  # A thought alone is often longer than any clause.
     widest = min(limits.k, roster.vocabulary.size)
     return prompt, Settings(
         seed=seed_of(request),
@@ -259,9 +261,10 @@ def resolve_tidied(
         stop_at_clause_end=request.stop_at_clause_end,
         ignore_eos=request.ignore_eos,
         date=request.date,
-        chat_template_kwargs=variables,
+        chat_template_kwargs=plan.variables,
         rule=rule,
         space_in_prompt=space_in_prompt,
+        thought=plan.thought,
     )
 
 
@@ -356,14 +359,14 @@ def _template_variables(request: SessionRequest) -> TemplateKwargs:
 
 def _message_tokens(
     request: SessionRequest, variables: TemplateKwargs, rule: int, chat: Tokenizer | None, split: Split | None
-) -> list[int]:
+) -> tuple[list[int], Plan]:
     if chat is None:
         raise ValueError("messages are not supported here")
     *earlier, last = request.messages
-    messages: Sequence[Turn] = [*earlier, Turn(last.role, for_models(request.open_text) or last.content)]
+    plan = Plan([*earlier, Turn(last.role, for_models(request.open_text) or last.content)], variables)
     if rule == CHAT_RULE and chat.chat_format:
-        messages = chat.chat_format.arranged(messages, request.date or today(), variables)
-    return chat.encode_messages(messages, request.date, variables, split)
+        plan = chat.chat_format.plan(plan.messages, request.date or today(), variables)
+    return chat.encode_messages(plan.messages, request.date, plan.variables, split), plan
 
 
 def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Encode) -> list[int]:

@@ -5,6 +5,7 @@ import enum
 
 import msgspec
 
+from enbanc.domain.thought import Thought
 from enbanc.domain.turn import TemplateKwargs
 
 SEAM_RULE, CHAT_RULE = 3, 4
@@ -46,3 +47,5 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     space_in_prompt: bool = False
     """Whether the prompt's text ends in a space that its tokens lack. The output's text then omits
     its own first space, so that the two read as one."""
+    thought: Thought | None = None
+    """Set if the output may start with a thought, which is then no part of the text."""

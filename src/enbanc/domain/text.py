@@ -1,4 +1,4 @@
-"""Output tokens to text: the seam with the prompt, unfinished characters, stop strings, the end."""
+"""Output tokens to text: the seam with the prompt, unfinished characters, a thought and the end."""
 
 import codecs
 import re
@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from enbanc.domain.session import LAST_TOKENS
 from enbanc.domain.settings import Settings
+from enbanc.domain.thought import Phase, Thinking, possible_start
 from enbanc.domain.tokenizer import INVALID_BYTES, Tokenizer
 
 Finish = Literal["stop", "length"]
@@ -35,12 +36,18 @@ class TextStream:
     The text released through token N depends only on the first N tokens, however they were fed.
     To resume at N, feed the first N and ignore what they release. When the session has ended, for
     whatever reason, its whole text is all that was released followed by `held`.
+
+    A thought at the start is no part of the text, and no stop string is looked for in it.
     """
 
     def __init__(self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings) -> None:
         self.count = 0
         """The output tokens taken so far."""
         self.finish_reason: Finish | None = None
+        self.thinking = Thinking(settings.thought) if settings.thought else None
+        """None once the clause has begun."""
+        self.gives_thought = False
+        """For `ThoughtStream`: it then releases the thought instead, and ends with that."""
         self._pieces = pieces = tokenizer.pieces
         self._ends = () if settings.ignore_eos else tokenizer.vocabulary.ends
         self._max_tokens = settings.max_tokens
@@ -59,7 +66,14 @@ class TextStream:
     @property
     def held(self) -> str:
         """The text held back: a possible start of a stop string, and an unfinished character."""
-        return self._doubtful + self._decoder.getstate()[0].decode(errors=INVALID_BYTES)
+        unfinished = self._decoder.getstate()[0].decode(errors=INVALID_BYTES)
+        if not (thinking := self.thinking):
+            return self._doubtful + unfinished
+        text = thinking.held + unfinished
+        if self.gives_thought:
+            text = text.strip() if thinking.phase is Phase.UNDECIDED else text.rstrip()
+            return text if thinking.has_thought and thinking.phase < Phase.CLOSED else ""
+        return "" if thinking.has_thought else text[: min(self._matches(text), default=len(text))]
 
     def feed(self, tokens: Sequence[int]) -> Fed:
         """Take the next output tokens, as far as the session's end."""
@@ -69,7 +83,10 @@ class TextStream:
         for end in self._ends:
             if end in tokens:
                 tokens = tokens[: tokens.index(end) + 1]
-        fed = self._until_stop(tokens) if self._watched else Fed(len(tokens), self._decode(tokens))
+        if self.thinking:
+            fed = self._through_thought(self.thinking, tokens)
+        else:
+            fed = self._until_stop(tokens) if self._watched else Fed(len(tokens), self._decode(tokens))
         self.count += fed.taken
         if fed.taken and tokens[fed.taken - 1] in self._ends:
             self.finish_reason = "stop"
@@ -84,6 +101,31 @@ class TextStream:
             data = data.removeprefix(b" ")
         return self._decoder.decode(data)
 
+    def _through_thought(self, thinking: Thinking, tokens: Sequence[int]) -> Fed:
+        """Its steps double, and halve again to find the very token with which the phase comes."""
+        goal, taken, step, thought = Phase.CLOSED if self.gives_thought else Phase.CLAUSE, 0, 1, ""
+        while taken < len(tokens) and thinking.phase < goal:
+            some, state, drop_space = tokens[taken : taken + step], self._decoder.getstate(), self._drop_space
+            after, released = thinking.after(self._decode(some))
+            if after.phase >= goal and len(some) > 1:
+                self._decoder.setstate(state)
+                self._drop_space, step = drop_space, len(some) // 2
+            else:
+                thinking, taken, step, thought = after, taken + len(some), 2 * step, thought + released
+        self.thinking = thinking
+        if self.gives_thought:
+            self.finish_reason = "stop" if thinking.phase >= goal else None
+            return Fed(taken, thought)
+        if thinking.phase < goal:
+            return Fed(taken, "")
+        self.thinking = None
+        if not self._watched:
+            return Fed(len(tokens), thinking.held + self._decode(tokens[taken:]))
+        self._doubtful, self._recent = thinking.held, "" if thinking.has_thought else self._recent
+        first = self._until_stop(())
+        rest = Fed(0, "") if self.finish_reason else self._until_stop(tokens[taken:])
+        return Fed(taken + rest.taken, first.text + rest.text)
+
     def _matches(self, text: str) -> list[int]:
         """The places in `text` before which a setting ends the session."""
         matches = [text.index(stop) for stop in self._stops if stop in text]
@@ -96,14 +138,14 @@ class TextStream:
         before = self._decoder.getstate(), self._drop_space
         text = self._doubtful + self._decode(tokens)
         if not (matches := self._matches(text)):
-            safe = min(_possible_start(text, stop) for stop in self._watched)
+            safe = min(possible_start(text, stop) for stop in self._watched)
             self._doubtful, self._recent = text[safe:], (self._recent + text[:safe])[-_FULL_LINE:]
             return Fed(len(tokens), text[:safe])
-        if len(tokens) == 1:
+        if len(tokens) <= 1:
             self.finish_reason = "stop"
             self._doubtful = ""
             self._decoder.reset()
-            return Fed(1, text[: min(matches)])
+            return Fed(len(tokens), text[: min(matches)])
         state, self._drop_space = before
         self._decoder.setstate(state)
         first = self._until_stop(tokens[: len(tokens) // 2])
@@ -113,9 +155,40 @@ class TextStream:
         return Fed(first.taken + second.taken, first.text + second.text)
 
 
-def _possible_start(text: str, stop: str) -> int:
-    """The first place from which the rest of `text` could grow into `stop`."""
-    start = text.find(stop[0], max(len(text) - len(stop), 0))
-    while start >= 0 and not stop.startswith(text[start:]):
-        start = text.find(stop[0], start + 1)
-    return len(text) if start < 0 else start
+class ThoughtStream:
+    """Follows the thought at the start of a session's output, as a `TextStream` follows the clause."""
+
+    def __init__(self, stream: TextStream) -> None:
+        """`stream` is a new one of that session's. If it puts masked names back, so does this."""
+        self._stream = stream
+        stream.gives_thought = True
+
+    @property
+    def ended(self) -> bool:
+        return self._stream.finish_reason is not None
+
+    @property
+    def count(self) -> int:
+        """The tokens that the thought has taken, with its marks."""
+        thinking = self._stream.thinking
+        return self._stream.count if thinking and thinking.has_thought else 0
+
+    @property
+    def held(self) -> str:
+        """What ends the thought if the session is stopped now."""
+        return "" if self.ended else self._stream.held
+
+    def feed(self, tokens: Sequence[int]) -> str:
+        if self.ended:
+            return ""
+        released = self._stream.feed(tokens).text
+        return released + self._stream.held if self.ended else released
+
+    def read(self, tokens: Sequence[int], *, whole: bool) -> "ThoughtText":
+        """All of it, from a session's first token on. `whole` says that no more tokens will come."""
+        return ThoughtText(self.feed(tokens) + self.held * whole, self.count)
+
+
+class ThoughtText(NamedTuple):
+    text: str = ""
+    tokens: int = 0

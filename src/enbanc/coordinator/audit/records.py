@@ -139,7 +139,7 @@ def _check_prompt(session: Session, roster: Roster, tokenizer: Tokenizer) -> lis
         spelled or (shown.endswith(space) and tokenizer.encode(shown.removesuffix(space)) == session.prompt)
     ):
         raise Altered("the prompt's text is not what the prompt's tokens spell")
-    if session.messages and not _made_from_messages(session, roster, tokenizer):
+    if (session.messages or session.settings.thought) and not _made_from_messages(session, roster, tokenizer):
         raise Altered("the messages do not give the prompt's tokens")
     return [] if spelled else ["the characters of the prompt that this roster's tokenizer drops or changes"]
 
@@ -162,10 +162,10 @@ def _made_from_messages(session: Session, roster: Roster, tokenizer: Tokenizer) 
         rule=CHAT_RULE if used.rule == CHAT_RULE else 1,  # The earlier rules all make the same prompt.
     )
     try:
-        prompt, _ = resolve(request, roster, tokenizer.encode, chat=tokenizer)
+        prompt, settings = resolve(request, roster, tokenizer.encode, chat=tokenizer)
     except RequestError:
         return False
-    return prompt == session.prompt and tidied(request) == request
+    return (prompt, settings.thought) == (session.prompt, used.thought) and tidied(request) == request
 
 
 async def _check_provenance(

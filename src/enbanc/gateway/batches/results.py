@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.request import ResponseSessionRequest
 from enbanc.domain.session import Detail, Session, Transcript
+from enbanc.domain.text import ThoughtText
 from enbanc.gateway.batches import lines
 from enbanc.gateway.batches.shapes import STOPS, BatchError
 from enbanc.gateway.context import Gateway
@@ -33,6 +34,7 @@ class _Written(NamedTuple):
     session: Session
     tokens: list[int]
     text: str
+    thought: ThoughtText
 
 
 def id_prefix(batch: BatchRecord) -> str:
@@ -60,7 +62,8 @@ async def render(
             choices = [await anext(written) for _ in range(result.choices)]
             try:
                 body, tokens = await _answer(batch, [_finished(batch, each) for each in choices], result.n)
-                result = replace(result, tokens=tokens)
+                thought_tokens = sum(each.thought.tokens for each in choices if each)
+                result = replace(result, tokens=tokens, thought_tokens=thought_tokens)
             except ApiError as error:
                 result = lines.failed(result, error)
         line = _line(batch, result, body)
@@ -93,7 +96,7 @@ async def _written(gateway: Gateway, transcript: Transcript) -> _Written:
     text, session = await gateway.sessions.text(transcript), for_streaming(transcript.session)
     # A line can have 128 choices, and its answer needs only the length of their prompts.
     light = replace(session, prompt=range(len(session.prompt)), prompt_text="", messages=())
-    return _Written(light, transcript.tokens, text)
+    return _Written(light, transcript.tokens, text, await gateway.sessions.thought(transcript))
 
 
 def _finished(batch: BatchRecord, written: _Written | None) -> _Written:
@@ -110,15 +113,19 @@ def _finished(batch: BatchRecord, written: _Written | None) -> _Written:
 async def _answer(batch: BatchRecord, choices: list[_Written], n: int) -> tuple[object, tuple[int, int, int]]:
     """What the endpoint would have answered, and the tokens read, cached and written."""
     if batch.order.endpoint == "/v1/responses":
-        [(session, _, text)] = choices
-        return responses.with_text(session, text), (len(session.prompt), session.cached_tokens, session.count)
+        [(session, _, text, thought)] = choices
+        tokens = len(session.prompt), session.cached_tokens, session.count
+        return responses.with_text(session, text, thought), tokens
 
     async def events() -> AsyncIterator[Indexed]:
-        for index, (session, tokens, text) in enumerate(choices):
+        for index, (session, tokens, text, thought) in enumerate(choices):
             assert session.finish_reason
             unknown = session.masking.unknown_placeholders(text) if session.masking else []
-            yield index, Commit(0, tokens, text)
-            yield index, Done(session.finish_reason, len(tokens), "", None, unknown)
+            yield index, Commit(0, tokens, text, thought.text)
+            yield (
+                index,
+                Done(session.finish_reason, len(tokens), "", None, unknown, thought_tokens=thought.tokens),
+            )
 
     kind = Answer if batch.order.endpoint == "/v1/completions" else ChatAnswer
     whole = await kind([each.session for each in choices], Choices(model=MODEL, n=n)).whole(events())

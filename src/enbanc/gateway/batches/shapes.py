@@ -153,7 +153,13 @@ def batch_view(batch: BatchRecord) -> BatchView:
         in_progress_at=made,
         expires_at=made + order.window_s,
         request_counts=RequestCounts(order.requests, progress.completed, progress.failed),
-        usage=BatchUsage(read, written, read + written, {"cached_tokens": cached}, {"reasoning_tokens": 0}),
+        usage=BatchUsage(
+            read,
+            written,
+            read + written,
+            {"cached_tokens": cached},
+            {"reasoning_tokens": progress.thought_tokens},
+        ),
         metadata=order.metadata,
     )
     if progress.obstacles and not batch.stop_reason:

@@ -6,7 +6,7 @@ import msgspec
 
 from enbanc.domain.roster import Roster
 from enbanc.domain.session import Session
-from enbanc.domain.text import TextStream
+from enbanc.domain.text import TextStream, ThoughtStream
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking.revealing import readable_stream
@@ -46,6 +46,10 @@ class Catalog:
 
     async def text_stream(self, session: Session) -> TextStream:
         return readable_stream((await self.get(session.roster)).tokenizer, session)
+
+    async def thought_stream(self, session: Session) -> ThoughtStream | None:
+        """None if the session can have no thought."""
+        return ThoughtStream(await self.text_stream(session)) if session.settings.thought else None
 
     async def tokenizer(self, fingerprint: str) -> Tokenizer | None:
         """None if the store lacks it."""

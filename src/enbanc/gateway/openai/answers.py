@@ -29,6 +29,7 @@ class Answer:
         self._options = asked.stream_options
         self._n = asked.n
         self._counts = [0] * len(sessions)
+        self._thought_tokens = 0
         self._ends: dict[int, str] = {}
         self._unknown: dict[int, list[str]] = {}
         self._failure: ApiError | None = None
@@ -44,7 +45,11 @@ class Answer:
         if not isinstance(event, Commit | Done):
             return sse.comment(event)
         self._note(index, event)
-        return self._chunk(index, event.text) if event.text or index in self._ends else b""
+        return (
+            self._chunk(index, event.text, event.thought)
+            if event.text or event.thought or index in self._ends
+            else b""
+        )
 
     def farewell(self, reason: ApiError) -> bytes:
         """A stream that just stops looks complete to the stock client, so it always gets a last word."""
@@ -56,13 +61,19 @@ class Answer:
     async def whole(self, events: AsyncIterator[Indexed]) -> Completion:
         """The answer that is not streamed."""
         pieces: list[list[str]] = [[] for _ in self.sessions]
+        thoughts: list[list[str]] = [[] for _ in self.sessions]
         async for index, event in events:
             if isinstance(event, Commit | Done):
                 self._note(index, event)
                 pieces[index].append(event.text)
+                if event.thought:
+                    thoughts[index].append(event.thought)
         if len(self._ends) < len(self.sessions):
             raise self._failure or draining()
-        choices = [self._whole_choice(index, "".join(text)) for index, text in enumerate(pieces)]
+        choices = [
+            self._whole_choice(index, "".join(text), "".join(thoughts[index]))
+            for index, text in enumerate(pieces)
+        ]
         return self._completion(self.whole_object, choices, self._usage())
 
     def _note(self, index: int, event: Commit | Done) -> None:
@@ -73,18 +84,19 @@ class Answer:
             self._failure = ApiError(410, event.finish_reason, message)
         else:
             self._ends[index], self._unknown[index] = event.finish_reason, event.unknown_placeholders
+            self._thought_tokens += event.thought_tokens
 
-    def _whole_choice(self, index: int, text: str) -> Choice:
+    def _whole_choice(self, index: int, text: str, thought: str) -> Choice:
         return Choice(index, self._ends[index], text=text)
 
-    def _chunk_choice(self, index: int, text: str) -> Choice:
+    def _chunk_choice(self, index: int, text: str, thought: str) -> Choice:
         return Choice(index, self._ends.get(index), text=text)
 
-    def _chunk(self, index: int, text: str) -> bytes:
+    def _chunk(self, index: int, text: str, thought: str = "") -> bytes:
         usage: Usage | UnsetType | None = UNSET
         if self._options.include_usage:
             usage = self._usage() if self._options.continuous_usage_stats else None
-        choice = self._chunk_choice(index, text)
+        choice = self._chunk_choice(index, text, thought)
         self._spoken.add(index)
         return _frame(self._completion(self.chunk_object, [choice], usage))
 
@@ -103,17 +115,18 @@ class Answer:
         prompts = [self.sessions[at : at + self._n] for at in range(0, len(self.sessions), self._n)]
         read, written = sum(len(choices[0].prompt) for choices in prompts), sum(self._counts)
         cached = sum(min(session.cached_tokens for session in choices) for choices in prompts)
-        return Usage(read, written, read + written, {"cached_tokens": cached})
+        details = {"reasoning_tokens": self._thought_tokens} if self._thought_tokens else UNSET
+        return Usage(read, written, read + written, {"cached_tokens": cached}, details)
 
 
 class ChatAnswer(Answer):
     whole_object, chunk_object = "chat.completion", "chat.completion.chunk"
 
-    def _whole_choice(self, index: int, text: str) -> Choice:
-        return Choice(index, self._ends[index], message=Said(text))
+    def _whole_choice(self, index: int, text: str, thought: str) -> Choice:
+        return Choice(index, self._ends[index], message=Said(text, reasoning_content=thought or UNSET))
 
-    def _chunk_choice(self, index: int, text: str) -> Choice:
-        said = Said(text, UNSET if index in self._spoken else "assistant")
+    def _chunk_choice(self, index: int, text: str, thought: str) -> Choice:
+        said = Said(text, UNSET if index in self._spoken else "assistant", thought or UNSET)
         return Choice(index, self._ends.get(index), delta=said)
 
 

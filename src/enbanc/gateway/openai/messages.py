@@ -70,6 +70,8 @@ def so_far(session: Session, text: str) -> list[Message]:
         return [Message("user", prompt + text)]
     messages = [Message(turn.role, turn.content) for turn in turns]
     opening = _text(messages.pop()) if messages and messages[-1].role == "assistant" else ""
+    if session.settings.thought:  # Any words of the assistant's began the thought.
+        opening = ""
     return [*messages, Message("assistant", opening + text)]
 
 

@@ -22,6 +22,7 @@ from enbanc.gateway.openai.neutral import without_neutral
 from enbanc.gateway.openai.shapes import (
     MAX_CHOICES,
     MODEL,
+    THOUGHT_ID,
     ChatRequest,
     Choices,
     CompletionRequest,
@@ -59,7 +60,7 @@ def chat_sessions(request: ChatRequest, templated: bool) -> list[SessionRequest]
 
 def response(fields: Fields) -> ResponseRequest:
     if isinstance(items := fields.get("input"), list):
-        fields = fields | {"input": [_as_item(item) for item in items]}
+        fields = fields | {"input": [_as_item(item) for item in items if not _is_thought(item)]}
     return _parse(fields, ResponseRequest)
 
 
@@ -126,6 +127,14 @@ def _parse(fields: Fields, kind: type[_Request]) -> _Request:
     request = convert(fields, kind)
     require_model(request.model)
     return request
+
+
+def _is_thought(item: object) -> bool:
+    """A reasoning item that is passed back, or a reference to one. The models do not read it again."""
+    if not isinstance(item, dict):
+        return False
+    is_reference = item.keys() <= {"id", "type"} and str(item.get("id")).startswith(THOUGHT_ID)
+    return is_reference or item.get("type") == "reasoning"
 
 
 def _as_item(item: object) -> object:

@@ -1,6 +1,6 @@
 """A session as a response of OpenAI's Responses API, whole or as a stream of numbered events.
 
-Each token has one event, so an event's number and content follow from the stored session alone.
+Events are made token by token, so an event's number and content follow from the stored session alone.
 That is what lets any gateway resume a stream after any number.
 """
 
@@ -12,11 +12,11 @@ from msgspec import UNSET, UnsetType
 
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import FinishReason, ServiceTier, Session
-from enbanc.domain.text import TextStream
+from enbanc.domain.text import TextStream, ThoughtStream, ThoughtText
 from enbanc.gateway.http import sse
 from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.openai.running import Indexed, Running
-from enbanc.gateway.openai.shapes import MODEL
+from enbanc.gateway.openai.shapes import MODEL, THOUGHT_ID
 
 Status = Literal["in_progress", "completed", "incomplete", "cancelled", "failed"]
 
@@ -46,6 +46,18 @@ class OutputMessage(msgspec.Struct):
     role: str = "assistant"
 
 
+class ReasoningText(msgspec.Struct):
+    text: str
+    type: str = "reasoning_text"
+
+
+class Reasoning(msgspec.Struct):
+    id: str
+    content: list[ReasoningText]
+    summary: list[str] = []
+    type: str = "reasoning"
+
+
 class ResponseUsage(msgspec.Struct):
     input_tokens: int
     output_tokens: int
@@ -62,7 +74,7 @@ class Response(msgspec.Struct, kw_only=True):
     model: str = MODEL
     created_at: int
     status: Status
-    output: list[OutputMessage] = []
+    output: list[Reasoning | OutputMessage] = []
     usage: ResponseUsage | None = None
     error: dict[str, str | None] | None = None
     incomplete_details: dict[str, str] | None = None
@@ -98,12 +110,13 @@ def begun(session: Session, background: bool | None = None) -> Response:
     )
 
 
-def with_text(session: Session, text: str, background: bool | None = None) -> Response:
-    """The response as far as `session` has got. `text` is what its tokens say."""
+def with_text(session: Session, text: str, thought: ThoughtText, background: bool | None = None) -> Response:
+    """The response as far as `session` has got. `thought` and `text` are what its tokens say."""
     response, read = begun(session, background), len(session.prompt)
     response.status = status = _STATUSES[session.finish_reason]
     own: Status = status if status in ("in_progress", "completed") else "incomplete"
-    response.output = [OutputMessage(_item_id(session), own, [OutputText(text)])]
+    response.output = [_reasoning(session, thought.text)] if thought.text else []
+    response.output.append(OutputMessage(_item_id(session), own, [OutputText(text)]))
     if session.masking:
         response.unknown_placeholders = session.masking.unknown_placeholders(text) or UNSET
     response.usage = ResponseUsage(
@@ -111,7 +124,7 @@ def with_text(session: Session, text: str, background: bool | None = None) -> Re
         session.count,
         read + session.count,
         {"cached_tokens": session.cached_tokens, "cache_write_tokens": 0},
-        {"reasoning_tokens": 0},
+        {"reasoning_tokens": thought.tokens},
     )
     if status == "incomplete":
         response.incomplete_details = {"reason": "max_output_tokens"}
@@ -125,16 +138,29 @@ class ResponseStream:
     """Takes a session's events from its first token on, and renders those numbered above `after`."""
 
     def __init__(
-        self, run: Running, text: TextStream, after: int = -1, background: bool | None = None
+        self,
+        run: Running,
+        text: TextStream,
+        thought: ThoughtStream | None,
+        after: int = -1,
+        background: bool | None = None,
     ) -> None:
         self.final: Response | None = None
         self._run = run
         self._text = text
+        self._thought = thought
         self._after = after
         self._background = background
         self._number = -1
         self._said: list[str] = []
-        self._place = {"item_id": _item_id(self._session), "output_index": 0, "content_index": 0}
+        self._thought_said: list[str] = []
+        self._thought_place = {
+            "item_id": THOUGHT_ID + self._session.id,
+            "output_index": 0,
+            "content_index": 0,
+        }
+        self._place: dict[str, object] = {}
+        """That of the message's text. It is empty until it is known whether a thought comes first."""
 
     @property
     def _session(self) -> Session:
@@ -142,32 +168,29 @@ class ResponseStream:
 
     def opening(self) -> bytes:
         response = begun(self._session, self._background)
-        item = OutputMessage(_item_id(self._session), "in_progress", [])
-        return (
-            self._frame("created", response=response)
-            + self._frame("in_progress", response=response)
-            + self._frame("output_item.added", output_index=0, item=item)
-            + self._frame("content_part.added", **self._place, part=OutputText(""))
-        )
+        frames = self._frame("created", response=response) + self._frame("in_progress", response=response)
+        return frames if self._thought else frames + self._begin_message()
 
     def frames(self, indexed: Indexed) -> bytes:
         _, event = indexed
         if isinstance(event, Commit):
-            return b"".join([self._delta(self._text.feed([token]).text) for token in event.tokens])
+            return b"".join(map(self._token, event.tokens))
         if not isinstance(event, Done):
             return sse.comment(event)
-        held, text = self._delta(event.text) if event.text else b"", "".join(self._said)
+        held = b"" if self._place else self._think(event.thought) + self._begin_message()
+        held += self._delta(event.text) if event.text else b""
+        text, thought = "".join(self._said), ThoughtText("".join(self._thought_said), event.thought_tokens)
         ended = msgspec.structs.replace(
             self._session, count=event.count, finish_reason=event.finish_reason, failure=event.error
         )
-        self.final = final = with_text(ended, text, self._background)
+        self.final = final = with_text(ended, text, thought, self._background)
         if final.error:  # Some clients read nothing else of a stream's last event.
             final.incomplete_details = {"reason": str(event.finish_reason)}
         return (
             held
             + self._frame("output_text.done", **self._place, text=text, logprobs=[])
             + self._frame("content_part.done", **self._place, part=OutputText(text))
-            + self._frame("output_item.done", output_index=0, item=final.output[0])
+            + self._frame("output_item.done", output_index=len(final.output) - 1, item=final.output[-1])
             # OpenAI has no event for a cancellation.
             + self._frame("incomplete" if final.status == "cancelled" else final.status, response=final)
         )
@@ -195,6 +218,36 @@ class ResponseStream:
         }
         return b"event: error\ndata: %b\n\n" % _encode(last)
 
+    def _token(self, token: int) -> bytes:
+        text = self._text.feed([token]).text
+        if self._place or not self._thought:
+            return self._delta(text)
+        frames = self._think(self._thought.feed([token]))
+        return frames + self._begin_message() + self._delta(text) if self._thought.ended else frames
+
+    def _think(self, thought: str) -> bytes:
+        if not thought:
+            return b""
+        frames = b""
+        if not self._thought_said:
+            frames += self._frame("output_item.added", output_index=0, item=_reasoning(self._session))
+            frames += self._frame("content_part.added", **self._thought_place, part=ReasoningText(""))
+        self._thought_said.append(thought)
+        return frames + self._frame("reasoning_text.delta", **self._thought_place, delta=thought)
+
+    def _begin_message(self) -> bytes:
+        """It also ends any thought."""
+        frames, index = b"", 0
+        if thought := "".join(self._thought_said):
+            frames += self._frame("reasoning_text.done", **self._thought_place, text=thought)
+            frames += self._frame("content_part.done", **self._thought_place, part=ReasoningText(thought))
+            frames += self._frame("output_item.done", output_index=0, item=_reasoning(self._session, thought))
+            index = 1
+        item = OutputMessage(_item_id(self._session), "in_progress", [])
+        self._place = {"item_id": item.id, "output_index": index, "content_index": 0}
+        frames += self._frame("output_item.added", output_index=index, item=item)
+        return frames + self._frame("content_part.added", **self._place, part=OutputText(""))
+
     def _delta(self, text: str) -> bytes:
         self._said.append(text)
         return self._frame("output_text.delta", **self._place, delta=text, logprobs=[])
@@ -205,6 +258,10 @@ class ResponseStream:
             return b""
         fields |= {"type": f"response.{kind}", "sequence_number": self._number}
         return b"event: response.%b\ndata: %b\n\n" % (kind.encode(), _encode(fields))
+
+
+def _reasoning(session: Session, thought: str = "") -> Reasoning:
+    return Reasoning(THOUGHT_ID + session.id, [ReasoningText(thought)] if thought else [])
 
 
 def _item_id(session: Session) -> str:

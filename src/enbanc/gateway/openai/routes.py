@@ -137,8 +137,10 @@ async def _respond(
     stream: bool = True,
     background: bool | None = None,
 ) -> web.StreamResponse:
-    text = await request.app[GATEWAY].catalog.text_stream(run.sessions[0])
-    return await _send(request, run, ResponseStream(run, text, after, background), stream=stream)
+    catalog, session = request.app[GATEWAY].catalog, run.sessions[0]
+    text, thought = await catalog.text_stream(session), await catalog.thought_stream(session)
+    del session  # and its prompt
+    return await _send(request, run, ResponseStream(run, text, thought, after, background), stream=stream)
 
 
 async def _send(
@@ -154,4 +156,5 @@ async def _send(
 async def _as_stored(request: web.Request, user: User) -> web.Response:
     sessions = request.app[GATEWAY].sessions
     transcript = await sessions.read(user, request.match_info["id"], Detail.STATE)
-    return reply(responses.with_text(transcript.session, await sessions.text(transcript)))
+    text, thought = await sessions.text(transcript), await sessions.thought(transcript)
+    return reply(responses.with_text(transcript.session, text, thought))

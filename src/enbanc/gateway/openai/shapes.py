@@ -9,6 +9,8 @@ from enbanc.domain.request import Id, Sampling
 from enbanc.domain.session import ServiceTier
 
 MODEL = "enbanc"
+THOUGHT_ID = "rs_"
+"""Starts the id of a reasoning item."""
 MAX_CHOICES = 128
 """The sessions that one request may start."""
 
@@ -60,6 +62,9 @@ class Message(msgspec.Struct, forbid_unknown_fields=True):
     status: str = ""
     phase: str = ""
     """Like the role, these five are no part of the prompt."""
+    reasoning_content: str = ""
+    reasoning: str = ""
+    """An earlier thought, under either name. The models do not read it again."""
 
 
 class Item(Message, forbid_unknown_fields=True):
@@ -88,6 +93,7 @@ class ResponseRequest(Delivery, frozen=True, kw_only=True):
 class Said(msgspec.Struct, gc=False):
     content: str
     role: Literal["assistant"] | UnsetType = "assistant"
+    reasoning_content: str | UnsetType = UNSET
 
 
 class Choice(msgspec.Struct, gc=False):
@@ -111,6 +117,7 @@ class Usage(msgspec.Struct, gc=False):
     completion_tokens: int
     total_tokens: int
     prompt_tokens_details: dict[str, int]
+    completion_tokens_details: dict[str, int] | UnsetType = UNSET
 
 
 class Completion(msgspec.Struct, gc=False):

@@ -56,4 +56,9 @@ async def _read(request: web.Request, user: User) -> tuple[Session, Passages, bo
     spans = await gateway.store.sessions.provenance(session.id)
     entry = await gateway.catalog.get(session.roster)
     whole = session.finish_reason == "stop" and transcript.tokens[-1] in entry.roster.vocabulary.ends
-    return session, passages(entry, transcript, await gateway.sessions.text(transcript), spans), whole
+    if (
+        not (text := await gateway.sessions.text(transcript))
+        and (await gateway.sessions.thought(transcript)).tokens
+    ):
+        whole = False  # They ended a thought, and never began the clause.
+    return session, passages(entry, transcript, text, spans), whole

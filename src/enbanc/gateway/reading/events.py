@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncGenerator, Callable
 
 from enbanc.domain.events import Commit, Done, Paused, Queued, Reading, Resumed
-from enbanc.domain.text import TextStream
+from enbanc.domain.text import TextStream, ThoughtStream
 from enbanc.gateway.http.replies import store_damaged
 from enbanc.gateway.masking.revealing import RevealedStream, WatchedStream
 from enbanc.gateway.reading.hub import Tail
@@ -43,6 +43,7 @@ async def events(
     leave: Callable[[], bool],
     place: Callable[[], Queued | None],
     *,
+    thought: ThoughtStream | None,
     queued: bool,
     heartbeat_s: float,
 ) -> AsyncGenerator[Event, None]:
@@ -56,7 +57,9 @@ async def events(
     place_at = spoke_at + _QUIET_S * (not queued)
     while not leave():
         if text.count < after:
-            text.feed(tail.tokens[text.count : after])
+            text.feed(skipped := tail.tokens[text.count : after])
+            if thought:
+                thought.feed(skipped)
         start = text.count
         fresh = [] if text.finish_reason else tail.tokens[start : start + _MOST_TOKENS].tolist()
         finish_reason = text.finish_reason or tail.finish_reason
@@ -68,10 +71,11 @@ async def events(
         elif fresh:
             taken, released = text.feed(fresh)
             place_at = time.monotonic() + _QUIET_S
-            yield Commit(start, fresh[:taken], released)
+            yield Commit(start, fresh[:taken], released, thought.feed(fresh) if thought else "")
         elif finish_reason:
             unknown = text.unknown_placeholders() if isinstance(text, RevealedStream | WatchedStream) else []
-            yield Done(finish_reason, start, text.held, tail.failure, unknown)
+            last_thought, thought_tokens = (thought.held, thought.count) if thought else ("", 0)
+            yield Done(finish_reason, start, text.held, tail.failure, unknown, last_thought, thought_tokens)
             return
         elif tail.damaged:
             raise store_damaged()

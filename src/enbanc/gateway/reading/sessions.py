@@ -10,6 +10,7 @@ from enbanc.config import GatewayConfig
 from enbanc.domain.events import Queued, Reading
 from enbanc.domain.request import RequestError
 from enbanc.domain.session import PREFILL, Detail, Session, Transcript
+from enbanc.domain.text import ThoughtText
 from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.gateway.cluster.coordinators import Coordinators
 from enbanc.gateway.http.replies import ApiError, no_such_session
@@ -90,6 +91,10 @@ class SessionService:
         """What a stream has said by the end of the transcript."""
         stream = await self._catalog.text_stream(transcript.session)
         return stream.feed(transcript.tokens).text + ("" if transcript.session.open else stream.held)
+
+    async def thought(self, transcript: Transcript) -> ThoughtText:
+        stream = await self._catalog.thought_stream(transcript.session)
+        return stream.read(transcript.tokens, whole=not transcript.session.open) if stream else ThoughtText()
 
     async def cancel(self, user: User, session_id: str) -> None:
         session = await self.get(user, session_id)
@@ -176,6 +181,7 @@ class SessionService:
         return events(
             *(session.id, session.roster, tail, text, self._feeds, after, self._config.heartbeat_s, leave),
             lambda: self.place(session_id, begun=bool(after or len(tail.tokens))),
+            thought=await self._catalog.thought_stream(session),
             queued=session.state == "queued",
             heartbeat_s=min(heartbeat_s, self._config.heartbeat_s),
         )

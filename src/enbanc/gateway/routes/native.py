@@ -185,10 +185,11 @@ def _viewer(request: web.Request) -> Callable[[Transcript], Awaitable[views.Outp
 
 async def _view(gateway: Gateway, transcript: Transcript, *, prompt: bool) -> views.OutputView:
     session, sessions = transcript.session, gateway.sessions
-    text = await sessions.text(transcript)
+    text, thought = await sessions.text(transcript), await sessions.thought(transcript)
     place = sessions.place(session.id, owned=session.owner is not None) if session.open else None
     reading = sessions.reading(session.id) if session.open else None
-    output = views.output_view(transcript, text, gateway.coordinators.waiting_for(session), place, reading)
+    waiting_for = gateway.coordinators.waiting_for(session)
+    output = views.output_view(transcript, text, thought, waiting_for, place, reading)
     return views.with_prompt(output, session) if prompt else output
 
 

@@ -13,6 +13,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State, Transcript
 from enbanc.domain.settings import Reconstruction
+from enbanc.domain.text import ThoughtText
 from enbanc.domain.turn import TemplateKwargs, Turn
 
 
@@ -60,6 +61,10 @@ class OutputView(Overview, kw_only=True):
     """Null unless the firms are reading its long prompt."""
     tokens: list[int]
     text: str
+    thought: str
+    """What the models wrote for themselves before `text`."""
+    thought_tokens: int
+    """How many of `tokens` that took."""
     unknown_placeholders: list[str]
     """Those in `text` that the models made up, and that no name could replace."""
     slow_reason: str | None = None
@@ -147,7 +152,12 @@ def _carried_placeholders(session: Session) -> list[str]:
 
 
 def output_view(
-    transcript: Transcript, text: str, waiting_for: list[str], queued: Queued | None, reading: Reading | None
+    transcript: Transcript,
+    text: str,
+    thought: ThoughtText,
+    waiting_for: list[str],
+    queued: Queued | None,
+    reading: Reading | None,
 ) -> OutputView:
     session = transcript.session
     return OutputView(
@@ -157,6 +167,8 @@ def output_view(
         reading=reading,
         tokens=transcript.tokens,
         text=text,
+        thought=thought.text,
+        thought_tokens=thought.tokens,
         unknown_placeholders=session.masking.unknown_placeholders(text) if session.masking else [],
     )
 
@@ -194,7 +206,7 @@ def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
 
 def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
     settings = msgspec.structs.asdict(session.settings)
-    del settings["space_in_prompt"]  # `prompt` shows it
+    del settings["space_in_prompt"], settings["thought"]  # `prompt` shows them
     return {
         "id": session.id,
         "state": "paused" if waiting_for else session.state,

@@ -194,7 +194,8 @@ class Drafts:
         prompt, settings = self._resolve(user, request, entry, to_mask)
         if request.messages:
             text = tokenizer.decode(prompt) + " " * settings.space_in_prompt
-            words = request.open_text if text.endswith(request.open_text) else request.open_text.strip()
+            begun = tokenizer.chat_format.without_thought(request.open_text) if tokenizer.chat_format else ""
+            words = begun if text.endswith(begun) else begun.strip()
             clause_start = text.rfind(words) if words in text else max(len(text) - len(words), 0)
         else:
             text = request.open_text or tokenizer.decode(prompt)

@@ -63,6 +63,8 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     """It ends its sessions' ids."""
     bare: int = 0
     """How many of the first have ids without it, since version 0.4.0 saved them."""
+    thought_tokens: int = 0
+    """Those of the written tokens that were the models' thoughts."""
 
     def session(self, batch: str, choice: int) -> str:
         return batch_ids.session(batch, self.place, choice, "" if choice < self.bare else self.attempt)
@@ -86,6 +88,7 @@ class BatchProgress(msgspec.Struct):
     tokens: tuple[int, ...] = (0, 0, 0)
     finished_at: float | None = None
     obstacles: list[Obstacle] = []
+    thought_tokens: int = 0
 
     def add(self, result: LineResult) -> None:
         if result.failure:
@@ -95,6 +98,7 @@ class BatchProgress(msgspec.Struct):
             self.completed += 1
             self.output_size += result.size
         self.tokens = tuple(map(sum, zip(self.tokens, result.tokens, strict=True)))
+        self.thought_tokens += result.thought_tokens
 
 
 class BatchRecord(NamedTuple):

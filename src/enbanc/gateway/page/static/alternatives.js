@@ -4,7 +4,7 @@ import { byId, element, say, whileBusy } from "./dom.js";
 import { pointOut } from "./placeholders.js";
 import { split } from "./prompt.js";
 import { report } from "./refusals.js";
-import { sayState, stop, watch } from "./session.js";
+import { hasOnlyThought, sayState, stop, watch } from "./session.js";
 import { markState } from "./states.js";
 
 const NEAR_END_PX = 40;
@@ -66,7 +66,7 @@ function card(session, number, choose) {
     const following = fresh || clause.scrollHeight - clause.scrollTop - clause.clientHeight < NEAR_END_PX;
     text.appendData(added);
     markState(badge, session);
-    if (["length", "cancelled"].includes(session.finish_reason)) say(note);
+    if (["length", "cancelled"].includes(session.finish_reason) && !hasOnlyThought(session)) say(note);
     else sayState(note, session);
     pointOut(session, clause, madeUp);
     if (fresh && session.finish_reason) clause.scrollTop = opening.offsetHeight - NEAR_END_PX;

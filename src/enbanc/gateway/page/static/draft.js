@@ -37,6 +37,7 @@ export class Draft {
   /** The signal of the visit in which she confirmed a deletion. */
   #deleting = null;
   #text = new Text();
+  #thought = new Text();
   /** What she has been shown that the firms would get for another seed. */
   #read = null;
   #problem = byId("draft-problem");
@@ -47,6 +48,7 @@ export class Draft {
     this.#on = on;
     this.#sources = new Sources(api);
     byId("generated").append(this.#text);
+    byId("thought").append(this.#thought);
     this.#action("stop", (session) => this.#stop(session));
     this.#action("edit", (session) => this.#rework("edit", session));
     byId("next").onclick = () => (location.hash = `#/next/${this.#session.id}`);
@@ -62,7 +64,7 @@ export class Draft {
   async open(session, signal, remark) {
     const { precedent, instruction, opening } = split(session);
     [this.#session, this.#signal] = [session, signal];
-    this.#text.data = session.text;
+    [this.#text.data, this.#thought.data, byId("thought-box").open] = [session.text, "", false];
     byId("opening").textContent = opening;
     for (const [name, text] of Object.entries({ precedent, instruction })) {
       showText(byId(name), text);
@@ -119,6 +121,8 @@ export class Draft {
     const endHidden = () => hiddenBelow(byId("clause").getBoundingClientRect());
     const following = !byId("stop").hidden && endHidden() < 2 * MARGIN_PX && getSelection().isCollapsed;
     this.#text.appendData(text);
+    this.#thought.appendData(session.thought.slice(this.#thought.length));
+    byId("thought-box").hidden = !session.thought;
     markState(byId("draft-state"), session);
     byId("draft").dataset.state = session.finish_reason ?? session.state;
     if (session.finish_reason && document.activeElement === byId("stop")) byId("edit").focus({ preventScroll: true });

@@ -15,6 +15,8 @@ export const READING = "The firms are reading your text.";
 const NOTHING_ADDED =
   "The models added nothing: they take the clause to be complete. " +
   "To go on, choose “Edit and continue” and write the first words of the next sentence.";
+const THINKING = "The models are thinking before they write.";
+const ONLY_THOUGHT = "There is no clause: the models had not finished thinking. Try another seed, or start again.";
 const ENDINGS = {
   length: ["The length limit cut this clause off. Choose “Edit and continue” to carry on from here.", "wait"],
   cancelled: ["This draft was stopped.", "plain"],
@@ -50,12 +52,14 @@ export async function watch(api, session, signal, onChange) {
     reading: (reading) => change({ reading, place: null }),
     paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
     lost: () => change({ lost: true }),
-    commit: ({ start, tokens, text }) => change({ count: start + tokens.length, place: null, reading: null }, text),
+    commit: ({ start, tokens, text, thought = "" }) =>
+      change({ count: start + tokens.length, thought: session.thought + thought, place: null, reading: null }, text),
   };
   const stream = () => follow(api, session.id, session.count, signal, on);
   let ending = null;
   while (!ending) ending = (await ifStreamIsFree(stream)) ?? (await poll(api, session, signal, change));
-  const { text, finish_reason, error, unknown_placeholders = [] } = ending;
+  const { text, thought = "", finish_reason, error, unknown_placeholders = [] } = ending;
+  session.thought += thought;
   // Deleting a session ends its stream just as stopping it does.
   if (finish_reason === "cancelled") await persist(() => api.read(outputPath(session.id), { signal }), signal);
   change({ finish_reason, error, unknown_placeholders, waiting_for: [], place: null, reading: null }, text);
@@ -66,11 +70,11 @@ async function poll(api, session, signal, change) {
   await sleep(session.place && session.wait_s ? QUEUED_POLL_MS : POLL_MS);
   const ask = () => api.read(outputPath(session.id), { signal });
   const now = await persist(ask, signal, () => change({ lost: true }));
-  const { state, waiting_for, place, wait_s, reading, count, text, finish_reason } = now;
+  const { state, waiting_for, place, wait_s, reading, count, text, thought, finish_reason } = now;
   signal.throwIfAborted();
   const added = text.slice(session.text.length);
-  if (finish_reason) return { ...now, text: added };
-  if (count >= session.count) change({ state, waiting_for, place, wait_s, reading, count }, added);
+  if (finish_reason) return { ...now, text: added, thought: thought.slice(session.thought.length) };
+  if (count >= session.count) change({ state, waiting_for, place, wait_s, reading, count, thought }, added);
   return null;
 }
 
@@ -87,6 +91,9 @@ function roughly(seconds) {
   if (seconds < 88) return `about ${5 * Math.round(seconds / 5)} seconds`;
   return `about ${counted(Math.max(2, Math.round(seconds / 60)), "minute")}`;
 }
+
+/** Whether the models, or the length limit, ended it before its clause began. */
+export const hasOnlyThought = ({ finish_reason, thought, text }) => ["stop", "length"].includes(finish_reason) && thought && !text;
 
 /** Explain the session's state in `box`, if it needs that. `noun` is what she takes the session for. */
 export const sayState = (box, session, noun = "draft") => say(box, ...notice(session, noun));
@@ -109,6 +116,8 @@ function notice(session, noun) {
     const why = wait_s === null ? "Other texts are ahead at the firms." : "The service is busy.";
     return [`${why} This ${noun} is number ${number(place)} in the queue, ${when}`, "wait"];
   }
+  if (hasOnlyThought(session)) return [ONLY_THOUGHT, "wait"];
+  if (!finish_reason && session.thought && !text) return [THINKING, "busy"];
   if (finish_reason === "stop" && !text.trim()) return [NOTHING_ADDED, "wait"];
   const [message, tone] = ENDINGS[finish_reason] ?? [];
   const written = ["cancelled", "failed"].includes(finish_reason) && (text ? "What was written is saved." : "Nothing was written.");

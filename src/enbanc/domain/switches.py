@@ -1,0 +1,93 @@
+"""What a chat template's variables do: above all, whether its models think before they answer.
+
+Nothing here knows any template. Each answer comes from rendering the one that the roster has.
+"""
+
+import datetime
+import functools
+import json
+import re
+from collections.abc import Container, Iterable, Mapping
+from typing import TYPE_CHECKING
+
+from enbanc.domain.thought import Thought
+from enbanc.domain.turn import TemplateKwargs, Turn
+
+if TYPE_CHECKING:
+    from enbanc.domain.template import Template
+
+ANY_DAY = datetime.date(2000, 1, 1)
+_OFF_AND_ON: dict[str, tuple[bool | str, bool | str]] = {
+    "enable_thinking": (False, True),
+    "thinking": (False, True),
+    "reasoning_effort": ("none", "high"),
+}
+"""The names that templates give to their switch for thinking."""
+_MARK = re.compile(r"</?((?:\w+:)?(?:think|thinking|thought))>|\[/?THINK\]")
+_QUESTION, _ANSWER = "Draft a clause.", "The Buyer shall pay."
+
+
+class Switches:
+    def __init__(
+        self, template: "Template", source: str, added: Iterable[str], banned: Container[str]
+    ) -> None:
+        """`added` are the names of the tokenizer's added tokens. The models never write those in `banned`."""
+        self._template = template
+        self._speaks_of_thoughts = bool(mark := _MARK.search(source))
+        mark = mark or next(filter(None, map(_MARK.fullmatch, added)), None)
+        name = mark[1] if mark else "think"
+        self.marks = Thought(f"<{name}>", f"</{name}>") if name else Thought("[THINK]", "[/THINK]")
+        self._has_marks = bool(mark)
+        self._banned = [each for each in (self.marks.opening, self.marks.closing) if each in banned]
+        self._cached_samples = functools.lru_cache(256)(self._render_samples)
+
+    def thinks(self, variables: TemplateKwargs) -> bool | None:
+        """None if the template speaks of thoughts, and leaves it to the models."""
+        prompt = self._samples(variables)[0]
+        if prompt.rstrip().endswith((self.marks.opening, self.marks.closing)):
+            return prompt.rstrip().endswith(self.marks.opening)
+        for name, values in _OFF_AND_ON.items():
+            off, on = (self._samples({**variables, name: value})[0] for value in values)
+            if off != on and prompt in (off, on):
+                return prompt == on
+        return None if self._speaks_of_thoughts else False
+
+    def require_answerable(self, variables: TemplateKwargs) -> None:
+        """Raises ValueError if the models could not get to their clause, or it could not be told apart."""
+        thinks = self.thinks(variables)
+        if self._banned and thinks is not False:
+            raise ValueError(
+                f"the models would mark a thought with {self._banned[-1]}, a control token, which is never "
+                "written; turn thinking off in the chat template"
+            )
+        if thinks and not self._has_marks:
+            raise ValueError(
+                "the models would think first, with no marks such as <think> that tell the thought from the "
+                "clause; turn thinking off"
+            )
+        asked, answered = (each.partition(_QUESTION)[2] for each in self._samples(variables)[:2])
+        lead, found, _ = answered.partition(_ANSWER)
+        own = lead.removeprefix(asked).rpartition(self.marks.closing)[2].strip()
+        if found and lead.startswith(asked) and own:
+            raise ValueError(
+                f"the models would have to write {own[:100]!r} before their answer, as those with channels "
+                "do, and that cannot be served; end the chat template's generation prompt with it"
+            )
+
+    def _samples(self, variables: Mapping[str, object]) -> tuple[str, ...]:
+        return self._cached_samples(json.dumps(variables, sort_keys=True))
+
+    def _render_samples(self, variables: str) -> tuple[str, ...]:
+        """An instruction, one after an answer, and one after a thought. Errors stand for prompts."""
+        question, thought = Turn("user", _QUESTION), f"{self.marks.opening}Fees.{self.marks.closing}"
+        prompts = []
+        for messages in (
+            [question],
+            [question, Turn("assistant", _ANSWER), question],
+            [Turn("system", "Be brief."), question, Turn("assistant", thought + _ANSWER), question],
+        ):
+            try:
+                prompts.append(self._template.render(messages, ANY_DAY, **json.loads(variables)))
+            except ValueError as error:
+                prompts.append(str(error))
+        return tuple(prompts)
