@@ -100,6 +100,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [streams](streams.md) | aiohttp serves streams from one list for each session | Yes |
 | [whole-conversations](whole-conversations.md) | A tagged rendering shows that the template keeps every message | Yes |
 | [thoughts](thoughts.md) | A thought is stored as tokens, and cut from the clause where tokens become text | Yes |
+| [template-switches](template-switches.md) | A switch is accepted only if rendering shows that it works, or that it asks for nothing | Yes |
 | [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
 | [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | Yes |
 | [slow-drafts](slow-drafts.md) | Sessions' accounts and the status come from the same samples | Yes |

@@ -54,7 +54,7 @@ async def test_a_retry_may_spell_out_its_date_but_not_drop_another_day(rig: Rig,
 
 async def test_thinking_can_be_turned_off(rig: Rig, tmp_path: Path) -> None:
     await tell_the_date(rig, tmp_path, "{{ reasoning_effort }}{{ '</think>' if enable_thinking is false }}")
-    variables = {"enable_thinking": False, "reasoning_effort": "low", "unused": 3}
+    variables = {"enable_thinking": False, "reasoning_effort": "low"}
     asked = {"messages": MESSAGES[:1], "chat_template_kwargs": variables}
     plain = await rig.user.call("POST", "/v1/sessions", 201, json={"messages": MESSAGES[:1]})
     view = await rig.user.call("POST", "/v1/sessions", 201, json=asked)

@@ -45,6 +45,7 @@ async def write(rig: Rig, session: str | None = None) -> tuple[str, int]:
 @pytest.mark.parametrize("mask", [False, True])
 async def test_the_native_routes_keep_them_apart(rig: Rig, mask: bool) -> None:
     view = await rig.user.call("POST", "/v1/sessions", 201, json={"messages": ASK, "mask": mask, **STOPPED})
+    assert (await examine(rig.store, view["id"])).transcript.session.settings.thought
     async with rig.user.stream(view["id"]) as stream:
         session, thought_tokens = await write(rig)
         events = await stream.rest()
@@ -64,7 +65,6 @@ async def test_the_native_routes_keep_them_apart(rig: Rig, mask: bool) -> None:
     assert paragraphs[1] == CLAUSE and "They want" not in "".join(paragraphs)
     passages = (await rig.user.get(f"/v1/sessions/{session}/passages"))["passages"]
     assert "".join(each["text"] for each in passages) == CLAUSE
-    assert (await examine(rig.store, session)).transcript.tokens == view["tokens"]
 
 
 @pytest.mark.parametrize("mask", [False, True])

@@ -63,6 +63,7 @@ def batch(
     stop_at_clause_end: Annotated[
         bool, Option("--stop-at-clause-end", help="End at a blank line after a full sentence.")
     ] = False,
+    thinking: Annotated[bool, Option(help="Let models that think first do so.")] = True,
     matter: Annotated[str | None, Option(help="A label for the prompts that have none.")] = None,
     mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
     dry_run: Annotated[bool, Option("--dry-run", help="Only print the requests.")] = False,
@@ -77,6 +78,7 @@ def batch(
         raise typer.BadParameter("--output must end in .csv or .jsonl")
     settings = {"max_tokens": max_tokens, "seed": seed, "temperature": temperature, "matter": matter}
     settings |= {"stop_at_clause_end": stop_at_clause_end or None, "mask": mask or None}
+    settings |= {"reasoning_effort": None if thinking else "none"}
     given = {name: value for name, value in settings.items() if value is not None}
     bookmark = output.with_name(f"{output.name}.batch")
     if file.suffix.lower() != ".jsonl":

@@ -90,6 +90,7 @@ def generate(
         bool, Option("--stop-at-clause-end", help="End at a blank line after a full sentence.")
     ] = False,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
+    thinking: Annotated[bool, Option(help="Let models that think first do so.")] = True,
     matter: Annotated[str | None, Option(help="A label for your history.")] = None,
     mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
     service_tier: Annotated[str | None, Option(help="flex uses only what the lawyers leave.")] = None,
@@ -140,6 +141,7 @@ def generate(
             stop=stop,
             stop_at_clause_end=stop_at_clause_end or None,
             ignore_eos=ignore_eos,
+            reasoning_effort=None if thinking else "none",
             matter=matter,
             mask=mask or None,
             service_tier=service_tier,
@@ -163,7 +165,7 @@ def generate(
     reason = f": {done.error}" if done.error else ""
     remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
     if only_thought:
-        remote.note("there is no clause: the models had not finished thinking")
+        remote.note("there is no clause: the models had not finished thinking; --no-thinking skips that")
     raise typer.Exit(0 if done.finish_reason in ("stop", "length") and not only_thought else 1)
 
 

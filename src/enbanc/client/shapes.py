@@ -31,6 +31,8 @@ class Options(TypedDict, total=False):
     ignore_eos: bool | None
     date: str | None
     chat_template_kwargs: Mapping[str, bool | int | str] | None
+    reasoning_effort: str | None
+    include_reasoning: bool | None
     matter: str | None
     parent: str | None
     clause_start: int | None

@@ -13,15 +13,15 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
-from enbanc.domain.switches import ANY_DAY, Switches
+from enbanc.domain.switches import ANY_DAY, SwitchError, Switches, turns_thinking_off
 from enbanc.domain.thought import Thought
-from enbanc.domain.turn import TemplateKwargs, Turn
+from enbanc.domain.turn import Effort, TemplateKwargs, Turn
 
 if TYPE_CHECKING:
     from enbanc.domain.template import Template
 
-_SECRET = secrets.token_hex(8)
-_TAG = re.compile(rf"q{_SECRET}n(\d+)z", re.IGNORECASE)
+_SECRET = secrets.randbits(64)
+_TAG = re.compile(rf"{_SECRET}\.(\d+)\.")
 
 
 class Plan(NamedTuple):
@@ -42,8 +42,15 @@ class ChatFormat:
         """Raises ValueError if even the simplest instruction would go wrong."""
         self.plan([Turn("user", "Draft a clause.")], ANY_DAY, {})
 
-    def plan(self, messages: Sequence[Turn], date: datetime.date, variables: TemplateKwargs) -> Plan:
-        """Raises ValueError if the models would not read every message, or could not answer."""
+    def plan(
+        self,
+        messages: Sequence[Turn],
+        date: datetime.date,
+        given: TemplateKwargs,
+        effort: Effort | None = None,
+    ) -> Plan:
+        """Raises ValueError if the models would not read every message, heed every switch, or answer."""
+        variables = self.switches.settled(given, effort)
         messages, rendered = self._arranged(messages, date, variables)
         marks, last = self._marks, messages[-1]
         if last.role == "assistant" and last.content.strip():
@@ -56,6 +63,11 @@ class ChatFormat:
         self.switches.require_answerable(variables)
         if rendered.rstrip().endswith(marks.closing):
             return Plan(messages, variables)
+        if any(itertools.starmap(turns_thinking_off, variables.items())) and self.switches.closes_thought(
+            variables
+        ):
+            field = "reasoning_effort" if effort else "chat_template_kwargs"
+            raise SwitchError(f"{field} cannot turn thinking off: a message turns it on again", field)
         opened = rendered.rstrip().endswith(marks.opening)
         thinks = opened or self.switches.thinks(variables) is not False
         return Plan(messages, variables, replace(marks, opened=opened), thinks)
@@ -99,7 +111,7 @@ class ChatFormat:
 
 
 def _tag(number: int) -> str:
-    return f"q{_SECRET}n{number}z"
+    return f"{_SECRET}.{number}."
 
 
 def _tagged(message: Turn, number: int, closing: str) -> Turn:

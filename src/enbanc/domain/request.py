@@ -21,8 +21,9 @@ from enbanc.domain.prompts import for_models, tidy
 from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.session import PREFILL
 from enbanc.domain.settings import CHAT_RULE, SEAM_RULE, Reconstruction, Settings
+from enbanc.domain.switches import SwitchError, turns_thinking_off
 from enbanc.domain.tokenizer import Split, Tokenizer
-from enbanc.domain.turn import TemplateKwargs, Turn, today
+from enbanc.domain.turn import Effort, TemplateKwargs, Turn, today
 
 MAX_SEED = 2**53 - 1
 """The largest integer that survives JavaScript's numbers."""
@@ -90,7 +91,11 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     date: datetime.date | None = None
     """For a chat template that states the date. None is today."""
     chat_template_kwargs: TemplateKwargs = msgspec.field(default_factory=dict)
-    """Switches for the chat template, such as `enable_thinking`."""
+    """Switches for the chat template, such as `enable_thinking`. One that it would ignore is refused."""
+    reasoning_effort: Effort | None = None
+    """`none` turns thinking off, by whichever switch the template has. The session shows that switch."""
+    include_reasoning: bool = True
+    """False keeps the text of the models' thought out of every answer about the session."""
     matter: Annotated[str, Meta(max_length=200, pattern=ONE_LINE)] = ""
     mask: bool | AskedTerms | None = None
     """Whether to hide names, perhaps with terms of one's own. None follows its matter and sources."""
@@ -232,6 +237,8 @@ def resolve_tidied(
             prompt, plan = _message_tokens(request, plan.variables, rule, chat, split)
         else:
             prompt = _prompt_tokens(request.prompt, roster.vocabulary, encode)
+    except SwitchError as error:
+        raise RequestError(str(error), error.field, "unsupported_parameter") from None
     except ValueError as error:
         raise RequestError(str(error), field) from None
     if not prompt:
@@ -264,7 +271,7 @@ def resolve_tidied(
         chat_template_kwargs=plan.variables,
         rule=rule,
         space_in_prompt=space_in_prompt,
-        thought=plan.thought,
+        thought=plan.thought and msgspec.structs.replace(plan.thought, shown=request.include_reasoning),
     )
 
 
@@ -348,9 +355,13 @@ def _refuse_a_vote(request: SessionRequest, roster: Roster) -> None:
 def _template_variables(request: SessionRequest) -> TemplateKwargs:
     field = "chat_template_kwargs"
     given: TemplateKwargs = {name: x for name, x in request.chat_template_kwargs.items() if x is not None}
-    if given and not request.messages:
-        message = f"{field} needs messages, and a roster with a chat template"
-        raise RequestError(message, field, "unsupported_parameter")
+    if not request.messages:  # There is no thought, so to turn it off asks for nothing.
+        effort = {"reasoning_effort": request.reasoning_effort or "none"}
+        for name, switches in ((field, given), ("reasoning_effort", effort)):
+            if not all(turns_thinking_off(*each) for each in switches.items()):
+                message = f"{name} needs messages, and a roster with a chat template"
+                raise RequestError(message, name, "unsupported_parameter")
+        return {}
     for name in given:
         if not _VARIABLE.fullmatch(name):
             raise RequestError(f"{field} cannot set {name[:64]!r}", field)
@@ -365,7 +376,9 @@ def _message_tokens(
     *earlier, last = request.messages
     plan = Plan([*earlier, Turn(last.role, for_models(request.open_text) or last.content)], variables)
     if rule == CHAT_RULE and chat.chat_format:
-        plan = chat.chat_format.plan(plan.messages, request.date or today(), variables)
+        plan = chat.chat_format.plan(
+            plan.messages, request.date or today(), variables, request.reasoning_effort
+        )
     return chat.encode_messages(plan.messages, request.date, plan.variables, split), plan
 
 
@@ -385,6 +398,8 @@ def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Enco
 def _rule(request: SessionRequest, *, space_in_prompt: bool) -> int:
     fitting = [2 if request.frequency_penalty or request.presence_penalty else 1]
     fitting += [SEAM_RULE] * space_in_prompt + [CHAT_RULE] * bool(request.messages)
+    if request.messages and (request.reasoning_effort or not request.include_reasoning):
+        fitting = [CHAT_RULE]
     if request.rule not in (None, *fitting):
         raise RequestError(f"rule can only be {' or '.join(map(str, fitting))} for this request", "rule")
     return request.rule or fitting[-1]

@@ -161,6 +161,7 @@ class ThoughtStream:
     def __init__(self, stream: TextStream) -> None:
         """`stream` is a new one of that session's. If it puts masked names back, so does this."""
         self._stream = stream
+        self._shown = bool(stream.thinking and stream.thinking.marks.shown)
         stream.gives_thought = True
 
     @property
@@ -176,12 +177,14 @@ class ThoughtStream:
     @property
     def held(self) -> str:
         """What ends the thought if the session is stopped now."""
-        return "" if self.ended else self._stream.held
+        return self._stream.held if self._shown and not self.ended else ""
 
     def feed(self, tokens: Sequence[int]) -> str:
         if self.ended:
             return ""
         released = self._stream.feed(tokens).text
+        if not self._shown:
+            return ""
         return released + self._stream.held if self.ended else released
 
     def read(self, tokens: Sequence[int], *, whole: bool) -> "ThoughtText":

@@ -13,6 +13,8 @@ class Thought(msgspec.Struct, frozen=True):
     closing: str
     opened: bool = False
     """Whether the prompt has opened it. Otherwise there is one only if the output starts with a mark."""
+    shown: bool = True
+    """Whether its readers get it, or only the count of its tokens."""
 
 
 class Phase(enum.IntEnum):

@@ -6,7 +6,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-_Level = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max", "auto", "enabled", "disabled"]
+Effort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
+_Level = Literal[Effort, "auto", "enabled", "disabled"]
 _Value = bool | Annotated[int, Meta(ge=-1, le=1 << 20)] | _Level | None
 TemplateKwargs = Annotated[dict[str, _Value], Meta(max_length=16)]
 """Variables for the chat template. They hold no free text, which would reach the firms unmasked."""

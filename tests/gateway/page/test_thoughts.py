@@ -2,12 +2,14 @@
 
 from pathlib import Path
 
+import pytest
 from playwright.async_api import Page, expect
 
 from enbanc.domain.layouts import lay_out
 from tests.gateway.chats import serve, thinker
 from tests.gateway.page.browser import NEEDS_BROWSER, button, clause_is, press, sign_in
 from tests.gateway.rig import Rig
+from tests.models.tiny import TEMPLATE, THINKING
 
 pytestmark = NEEDS_BROWSER
 
@@ -56,3 +58,42 @@ async def test_she_is_told_that_a_thought_which_was_cut_off_is_no_clause(
     await rig.puppet.commit(session, tokenizer.encode("They want a clause on rent."))
     await expect(page.locator("#draft-notice")).to_contain_text("There is no clause")
     await clause_is(page, "")
+
+
+async def test_she_turns_thinking_off_and_on_again(page: Page, rig: Rig, tmp_path: Path) -> None:
+    await serve(rig, tokenizer := thinker(tmp_path))
+    think, limit = page.get_by_label("Let the models think first"), page.get_by_label("Length limit")
+
+    async def start(name: str = "Start drafting") -> tuple[dict, bool, float]:
+        await rig.puppet.commit(session := await press(page, name), [*tokenizer.encode("Pay."), 0])
+        await expect(page.locator("#draft-state")).to_have_text("Complete")
+        used = (await rig.store.sessions.get(session)).settings
+        return used.chat_template_kwargs, used.max_tokens > 3000, used.frequency_penalty
+
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("What to draft").fill("Draft a rent clause")
+    await expect(limit).to_be_hidden()
+    await think.uncheck()
+    await expect(limit).to_be_visible()
+    assert await start() == await start("Try another seed") == ({"enable_thinking": False}, False, 0.2)
+    await clause_is(page, "Pay.")
+    await button(page, "Revise this clause").click()
+    await page.get_by_label("What to change").fill("Add interest")
+    await expect(think).not_to_be_checked()
+    await think.check()
+    assert await start() == ({}, True, 0)
+    await page.get_by_role("link", name="New clause").click()
+    await page.get_by_label("What to draft").fill("Draft a term")
+    assert await start() == ({}, True, 0)
+
+
+@pytest.mark.parametrize(("template", "has_limit"), [(TEMPLATE, True), (THINKING, False)])
+async def test_no_choice_is_offered_where_the_template_has_none(
+    page: Page, rig: Rig, tmp_path: Path, template: str, has_limit: bool
+) -> None:
+    await serve(rig, thinker(tmp_path, template))
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("What to draft").fill("Draft a rent clause")
+    await expect(page.get_by_label("Let the models think first")).to_be_hidden()
+    session = await rig.store.sessions.get(await press(page, "Start drafting"))
+    assert (session.settings.max_tokens == 480) == has_limit

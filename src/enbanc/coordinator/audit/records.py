@@ -159,6 +159,7 @@ def _made_from_messages(session: Session, roster: Roster, tokenizer: Tokenizer) 
         messages=session.messages,
         date=used.date,
         chat_template_kwargs=used.chat_template_kwargs,
+        include_reasoning=not used.thought or used.thought.shown,
         rule=CHAT_RULE if used.rule == CHAT_RULE else 1,  # The earlier rules all make the same prompt.
     )
     try:

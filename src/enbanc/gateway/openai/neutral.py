@@ -15,18 +15,18 @@ Neutral: TypeAlias = "tuple[object, ...] | type | Mapping[str, Neutral]"
 
 _PLAIN_TEXT: Neutral = {"type": ("text",)}
 _OPENAI: dict[str, Neutral] = {
-    **dict.fromkeys(["context_management", "functions", "include", "tools"], ([],)),
+    **dict.fromkeys(["context_management", "functions", "tools"], ([],)),
     **dict.fromkeys(["best_of", "n"], (1,)),
     **dict.fromkeys(["echo", "logprobs"], (False,)),
     **dict.fromkeys(["function_call", "tool_choice"], ("none", "auto")),
     **dict.fromkeys(["logit_bias", "metadata"], ({},)),
+    "include": ([], ["reasoning.encrypted_content"]),  # No thought need be passed back.
     "max_tool_calls": int,
     "modalities": (["text"],),
     "parallel_tool_calls": bool,
     "prompt_cache_options": {"mode": ("implicit",)},
     "prompt_cache_retention": ("in_memory", "in-memory"),
-    "reasoning": {"effort": ("none",)},
-    "reasoning_effort": ("none",),
+    "reasoning": {"summary": ("auto",)},  # The thought comes whole. Its `effort` is `reasoning_effort`.
     "response_format": _PLAIN_TEXT,
     "store": (True,),
     "suffix": ("",),
@@ -50,11 +50,11 @@ _VLLM: dict[str, Neutral] = {
     **{name: {} for name in _VLLM_OBJECTS.split()},
     **dict.fromkeys(["min_p", "min_tokens", "priority", "routed_experts_prompt_start"], (0,)),
     **dict.fromkeys(["length_penalty", "repetition_penalty", "stream_interval"], (1,)),
-    **dict.fromkeys(["include_reasoning", "spaces_between_special_tokens"], bool),
     **dict.fromkeys(["request_id", "session_id"], str),
     "mm_payload": ("tensors",),
     "repetition_detection": dict.fromkeys(["max_pattern_size", "min_pattern_size", "min_count"], (0,)),
     "skip_special_tokens": (True,),
+    "spaces_between_special_tokens": bool,
     "thinking_token_budget": (-1,),
     "top_k": (0, -1),
     "truncation_side": ("left", "right"),

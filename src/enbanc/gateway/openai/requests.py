@@ -91,6 +91,7 @@ def explained(fields: Fields, prompt: str = "prompt", max_tokens: str = "max_tok
     """Word the block's refusals for these clients. The route has its own names for two parameters."""
     names = {name: prompt for name in ("prompt", "messages") if name not in fields}
     names |= {"max_tokens": max_tokens} if max_tokens in fields else {}
+    names |= {} if "reasoning_effort" in fields else {"reasoning_effort": "reasoning"}
     try:
         yield
     except RequestError as error:
@@ -114,7 +115,7 @@ def require_model(name: str) -> None:
 
 
 def _parse(fields: Fields, kind: type[_Request]) -> _Request:
-    fields = without_neutral(fields, kind.__struct_fields__)
+    fields = without_neutral(_with_effort(fields), kind.__struct_fields__)
     if fields.get("stop") == "":
         del fields["stop"]
     if fields.get("seed") == -1:  # llama.cpp's clients ask for a random seed in this way.
@@ -127,6 +128,18 @@ def _parse(fields: Fields, kind: type[_Request]) -> _Request:
     request = convert(fields, kind)
     require_model(request.model)
     return request
+
+
+def _with_effort(fields: Fields) -> Fields:
+    """The Responses API spells `reasoning_effort` as `reasoning.effort`."""
+    reasoning = fields.get("reasoning")
+    if not isinstance(reasoning, dict) or (effort := reasoning.get("effort")) is None:
+        return fields
+    if fields.get("reasoning_effort", effort) != effort:
+        raise RequestError(
+            "reasoning_effort is given under two names, with different values", "reasoning_effort"
+        )
+    return fields | {"reasoning": reasoning | {"effort": None}, "reasoning_effort": effort}
 
 
 def _is_thought(item: object) -> bool:

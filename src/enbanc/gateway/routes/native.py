@@ -1,5 +1,6 @@
 """The routes that a user's own sessions are started, read and ended by."""
 
+import contextlib
 import math
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -10,7 +11,9 @@ from msgspec.structs import replace
 
 from enbanc.domain.events import Commit, Queued, Reading
 from enbanc.domain.request import PrefillRequest, RequestError, SessionRequest
+from enbanc.domain.roster import Roster
 from enbanc.domain.session import PREFILL, Detail, Transcript
+from enbanc.domain.switches import ThinkingMode
 from enbanc.gateway.cluster.outage import outwait
 from enbanc.gateway.context import (
     CALLER,
@@ -24,7 +27,7 @@ from enbanc.gateway.context import (
     whole_number,
 )
 from enbanc.gateway.http import sse
-from enbanc.gateway.http.replies import no_such_session, reply
+from enbanc.gateway.http.replies import ApiError, no_such_session, reply
 from enbanc.gateway.masking import progress
 from enbanc.gateway.reading import retention
 from enbanc.gateway.reading.events import Event, Heartbeat
@@ -163,10 +166,23 @@ async def me(request: web.Request) -> web.Response:
     panel = (
         None
         if roster is None
-        else views.Panel(roster.id, roster.firms, roster.context, roster.vocabulary.chat)
+        else views.Panel(
+            roster.id, roster.firms, roster.context, roster.vocabulary.chat, await _thinking(gateway, roster)
+        )
     )
     days, limits = (await retention.load(gateway.store)).days, gateway.intake.limits
     return reply(views.Me(user.id, user.name, user.firm, user.admin, days, panel, limits, user.always_masked))
+
+
+async def _thinking(gateway: Gateway, roster: Roster) -> ThinkingMode:
+    """She can still sign in if the tokenizer will not load."""
+    with contextlib.suppress(ApiError):
+        tokenizer = (
+            await gateway.catalog.tokenizer(roster.vocabulary.tokenizer) if roster.vocabulary.chat else None
+        )
+        if tokenizer and tokenizer.chat_format:
+            return tokenizer.chat_format.switches.thinking
+    return "off"
 
 
 def _flag(request: web.Request, name: str, default: str) -> bool:

@@ -13,6 +13,7 @@ from enbanc.domain.roster import Roster
 from enbanc.domain.search import Match
 from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, State, Transcript
 from enbanc.domain.settings import Reconstruction
+from enbanc.domain.switches import ThinkingMode
 from enbanc.domain.text import ThoughtText
 from enbanc.domain.turn import TemplateKwargs, Turn
 
@@ -114,6 +115,8 @@ class Panel(msgspec.Struct):
     context: int
     chat: bool
     """Whether it has a chat template, and so takes `messages`."""
+    thinking: ThinkingMode
+    """Whether its models think first. If it is `optional`, `reasoning_effort` can turn that off."""
 
 
 class Me(msgspec.Struct):

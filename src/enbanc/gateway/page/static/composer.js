@@ -8,7 +8,7 @@ import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
 import { Masking, hidNothing } from "./masking.js";
 import { offerPublished } from "./precedents.js";
 import { Prefill } from "./prefill.js";
-import { countWords, hasWords, isRevision, join, split } from "./prompt.js";
+import { countWords, hadThinkingOff, hasWords, isRevision, join, split, thinkingFields } from "./prompt.js";
 import { explain, report } from "./refusals.js";
 import { REUSED, STARTING, UNANSWERED, awaited, explainStart, inDoubt, inherited, start } from "./start.js";
 
@@ -42,6 +42,8 @@ export class Composer {
   #prefill;
   /** Whether the models follow instructions. */
   #chat;
+  /** Whether they think first: off, optional or always. */
+  #thinking;
   /** The address's view: new, next, edit or revise. */
   #view = "new";
   /** The session that is being edited or revised, or whose contract this has. Its `deleted` is set if it goes meanwhile. */
@@ -55,6 +57,7 @@ export class Composer {
     [this.#api, this.#onStarted] = [api, onStarted];
     byId("disclosure-text").textContent = disclosure(me);
     this.#chat = Boolean(me.roster?.chat);
+    this.#thinking = me.roster?.thinking ?? "off";
     this.#fields.masked.disabled = me.always_masked;
     for (const [name, words] of LENGTHS) {
       const tokens = Math.min(Math.round(words * TOKENS_A_WORD), me.limits.output_tokens);
@@ -102,7 +105,7 @@ export class Composer {
         next: { precedent, mode: instruction ? "instruct" : "new", masked: Boolean(earlier.masking) },
         revise: { precedent: earlier.wholeClause ?? clause },
       };
-      this.#fill({ ...inherited(earlier), ...texts[view] });
+      this.#fill({ ...inherited(earlier), think: !hadThinkingOff(earlier), ...texts[view] });
     }
     const fresh = JSON.stringify(this.#values);
     this.#fill(recall(this.#slot) ?? {});
@@ -165,8 +168,18 @@ export class Composer {
     return this.#mode === "revise" || (this.#mode === "edit" && isRevision(this.#earlier));
   }
 
+  get #offersThinking() {
+    return this.#thinking === "optional" && ["instruct", "revise"].includes(this.#mode);
+  }
+
+  /** A thought would use up the length limit, and its words would count as repetitions in the clause. */
+  get #unlimited() {
+    const thinks = this.#offersThinking ? this.#fields.think.checked : this.#thinking === "always";
+    return this.#revising || (thinks && this.#mode === "instruct");
+  }
+
   get #values() {
-    const ticks = ["masked", "stop_at_clause_end"].map((name) => [name, this.#fields[name].checked]);
+    const ticks = ["masked", "stop_at_clause_end", "think"].map((name) => [name, this.#fields[name].checked]);
     return Object.fromEntries([...new FormData(this.#form), ...ticks]);
   }
 
@@ -176,11 +189,12 @@ export class Composer {
       ...(this.#earlier && inherited(this.#earlier)),
       [this.#view === "next" ? "mask_like" : "parent"]: this.#earlier?.deleted ? null : this.#earlier?.id,
       ...join(this.#mode, precedent, opening, this.#earlier),
+      ...(this.#offersThinking && thinkingFields(this.#fields.think.checked, this.#earlier)),
       matter: matter.replace(/[\s\p{Cc}]+/gu, " ").trim().toWellFormed(),
-      max_tokens: this.#revising ? null : Number(max_tokens), // The gateway fits it to the clause.
+      max_tokens: this.#unlimited ? null : Number(max_tokens), // The gateway fits it to the clause.
       temperature: Number(temperature),
       // A revision should repeat its clause word for word, and the answer to an instruction ends by itself.
-      frequency_penalty: this.#revising ? 0 : Number(frequency_penalty),
+      frequency_penalty: this.#unlimited ? 0 : Number(frequency_penalty),
       stop_at_clause_end: stop_at_clause_end && !this.#revising && this.#mode !== "instruct",
       seed: seed.trim() ? Number(seed) : null,
     };
@@ -188,8 +202,8 @@ export class Composer {
 
   /** As much of the request as decides what the firms get, and whether that fits. */
   get #text() {
-    const { prompt, messages, chat_template_kwargs, matter, parent, mask_like, max_tokens } = this.#request;
-    return { prompt, messages, chat_template_kwargs, matter, parent, mask_like, max_tokens };
+    const { prompt, messages, chat_template_kwargs, reasoning_effort, matter, parent, mask_like, max_tokens } = this.#request;
+    return { prompt, messages, chat_template_kwargs, reasoning_effort, matter, parent, mask_like, max_tokens };
   }
 
   #changed() {
@@ -216,7 +230,8 @@ export class Composer {
   #refresh() {
     const mode = (this.#form.dataset.mode = this.#mode);
     for (const part of this.#form.querySelectorAll("[data-when]")) part.hidden = !part.dataset.when.includes(mode);
-    if (this.#revising) for (const part of this.#form.querySelectorAll(".unless-revising")) part.hidden = true;
+    if (this.#unlimited) for (const part of this.#form.querySelectorAll(".unless-unlimited")) part.hidden = true;
+    byId("think").hidden = !this.#offersThinking;
     this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
     const file = beingRead(this.#slot);
     say(byId("file-remarks"), file ? `Reading ${file}…` : this.#fields.remarks.value, "wait");

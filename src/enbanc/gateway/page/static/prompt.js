@@ -42,6 +42,17 @@ export function split(session) {
 
 export const isRevision = ({ messages }) => messages.length > 1 && messages[0].content === LAYOUTS.revise[0].content;
 
+const turnsThinkingOff = ([name, value]) =>
+  name === "reasoning_effort" ? value === "none" : ["enable_thinking", "thinking"].includes(name) && !value;
+
+export const hadThinkingOff = (session) => Object.entries(session.chat_template_kwargs).some(turnsThinkingOff);
+
+/** The fields of a request that turn thinking on or off. It keeps those other switches of `earlier` that can stay. */
+export function thinkingFields(think, earlier) {
+  const kept = Object.entries(earlier?.chat_template_kwargs ?? {}).filter((each) => think && !turnsThinkingOff(each));
+  return { chat_template_kwargs: Object.fromEntries(kept), reasoning_effort: think ? null : "none" };
+}
+
 /** Whether there is anything to see. */
 export const hasWords = (text) => /[^\s\p{Cc}\p{Default_Ignorable_Code_Point}\u2800]/u.test(text);
 
