@@ -38,11 +38,10 @@ class OutputText(msgspec.Struct):
     logprobs: list[str] = []
 
 
-class OutputMessage(msgspec.Struct):
+class OutputMessage(msgspec.Struct, tag="message"):
     id: str
     status: Status
     content: list[OutputText]
-    type: str = "message"
     role: str = "assistant"
 
 
@@ -51,11 +50,10 @@ class ReasoningText(msgspec.Struct):
     type: str = "reasoning_text"
 
 
-class Reasoning(msgspec.Struct):
+class Reasoning(msgspec.Struct, tag="reasoning"):
     id: str
     content: list[ReasoningText]
     summary: list[str] = []
-    type: str = "reasoning"
 
 
 class ResponseUsage(msgspec.Struct):
