@@ -23,6 +23,8 @@ The marks are those that the template or the tokenizer names, and otherwise `<th
 
 **Refusals** come from rendering. If the template writes more before an earlier answer than its generation prompt has, apart from a thought, the models would have to write that themselves. Of TRL 1.16's 118 templates this refuses seven: gpt-oss's, Muse's five and Inkling's. Two of Mistral Large 4's are refused where `[THINK]` is a control token, since they think by default. Gemma 4 is served, but not with its thinking on.
 
+**On a trained model.** One firm served SmolLM3-3B, with its own template, to OpenAI's client. The request had a system and a developer message and `stop: ["\n\n"]`. Of 237 tokens 225 were the thought, and the clause followed the developer's message. Masked, the thought had a blank line that stopped nothing, and the party's name was back in both. With `reasoning_effort: "none"` it wrote 12 tokens. Each is one run.
+
 **Cost.** Feeding four tokens took 1.7 µs before and 1.6 µs after, with no thought or after one, and 9 µs inside a thought (the least of 25 runs, on a busy machine). Checking a short conversation adds about 0.1 ms to its start.
 
 **What else had to change.** The default of 512 tokens would end most thoughts, so where the template lets the models think it is the limit. A revision whose models ended inside their thought had an empty text that counted as whole, and its redline struck her entire clause. The new tests found that.
