@@ -12,11 +12,10 @@ from huggingface_hub import hf_hub_download
 from safetensors import safe_open
 from tokenizers import BertWordPieceTokenizer
 
-from enbanc.decoding.arrays import F32, U8
+from enbanc.decoding.arrays import F32
 from enbanc.masking.detect.encoder import LONGEST, PANELS, REST, WORDS
+from enbanc.masking.detect.linear import quantized
 from enbanc.masking.detect.recogniser import MODEL, REVISION, TOKENIZER
-from enbanc.models.hf.integer import BLOCK
-from enbanc.models.hf.packing import Packer
 
 _LAYERS = 12
 _MATRICES = {
@@ -25,6 +24,7 @@ _MATRICES = {
     "widen": ["intermediate.dense"],
     "narrow": ["output.dense"],
 }
+"""Those of a layer. The first gives the queries, keys and values."""
 _NORMS = {"attended": "attention.output.LayerNorm", "narrow": "output.LayerNorm"}
 
 
@@ -46,28 +46,23 @@ def convert(folder: Path) -> None:
 
     layers = [f"bert.encoder.layer.{number}" for number in range(_LAYERS)]
     np.save(folder / WORDS, tensor("bert.embeddings.word_embeddings.weight").astype(np.float16))
-    panels = [np.concatenate([_packed(joined(x, matrix, "weight")) for matrix in _MATRICES]) for x in layers]
-    np.save(folder / PANELS, panels)
+    rest, panels, start = dict[str, Any](), [], 0
+    for matrix in _MATRICES:
+        codes, scales = zip(*(quantized(joined(layer, matrix, "weight")) for layer in layers), strict=True)
+        rest[matrix] = np.stack([scales, [joined(layer, matrix, "bias") for layer in layers]], 1)
+        rest[f"{matrix}.start"], start = start, start + len(codes[0])
+        panels.append(codes)
+    np.save(folder / PANELS, [np.concatenate(layer) for layer in zip(*panels, strict=True)])
     places = tensor("bert.embeddings.position_embeddings.weight")[:LONGEST]
-    rest: dict[str, Any] = {
+    rest |= {
         "places": places + tensor("bert.embeddings.token_type_embeddings.weight")[0],
         "embedded.norm": norm("bert.embeddings.LayerNorm"),
-        **{f"{matrix}.bias": [joined(layer, matrix, "bias") for layer in layers] for matrix in _MATRICES},
         **{
             f"{matrix}.norm": [norm(f"{layer}.{name}") for layer in layers] for matrix, name in _NORMS.items()
         },
         **{f"head.{part}": tensor(f"classifier.{part}") for part in ("weight", "bias")},
     }
     np.savez(folder / REST, **rest)
-
-
-def _packed(weight: F32) -> U8:
-    """Each block's scale is rounded up to a bfloat16, so that its largest weight still fits."""
-    blocks = weight.T.reshape(-1, BLOCK, len(weight))
-    scales = ((np.abs(blocks).max(1) / 127).view(np.uint32) + 0x10000 & 0xFFFF0000).view(np.float32)
-    codes = (np.rint(blocks / scales[:, None]) + 128).astype(np.uint8).reshape(-1, len(weight))
-    panels = Packer().integers(codes.shape, 8, lambda piece: (codes[piece], scales[piece]))
-    return panels.lines.ravel().view(np.uint8).copy()
 
 
 if __name__ == "__main__":

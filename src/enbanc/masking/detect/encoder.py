@@ -4,23 +4,22 @@ The runs lie end to end with no padding, and every sum has one fixed order. So n
 depends on the other runs or on the processor, and any gateway gives the same preview.
 """
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from enbanc.decoding.arrays import F32, I64, U8
-from enbanc.jit import inline_kernel, kernel, lean_kernel
-from enbanc.models.hf.integer import BLOCK, ROUNDED, block_bytes, multiply_integers, round_input
+from enbanc.decoding.arrays import F32, I64
+from enbanc.jit import kernel, lean_kernel
+from enbanc.masking.detect.linear import address, linear
 from enbanc.models.hf.maths import softmax, sum_of
 from enbanc.models.hf.matmul import FLOAT32, PANEL, multiply
 from enbanc.models.hf.native import FLOAT, copy
 
 PANELS, WORDS, REST = "panels.npy", "words.npy", "rest.npz"
-"""Each layer's matrices as integer.py lays them out, the words' embeddings, and all that is small."""
-MATRICES = "attend", "attended", "widen", "narrow"
-"""Those of a layer, in order. The first gives the queries, keys and values."""
+"""Each layer's matrices as linear.py lays them out, the words' embeddings, and all that is small."""
 LONGEST = 160
 """Tokens in a run. It is a whole number of panels."""
 
@@ -47,48 +46,21 @@ class Encoder:
         places = np.arange(len(tokens)) - np.repeat(ends - lengths, lengths)
         states = self._words[tokens].astype(np.float32)
         _add_and_normalise(states, rest["places"][places], rest["embedded.norm"])
-        for layer, panels in enumerate(self._panels):
-            biases = (rest[f"{name}.bias"][layer] for name in MATRICES)
-            wide, panels = _linear(states, panels, next(biases))
-            change, panels = _linear(_attention(wide, ends), panels, next(biases))
+        for layer in range(len(self._panels)):
+            product = partial(self._product, layer)
+            change = product("attended", _attention(product("attend", states), ends))
             _add_and_normalise(states, change, rest["attended.norm"][layer])
-            wide, panels = _linear(states, panels, next(biases))
-            _gelu(wide.ravel())
-            change, panels = _linear(wide, panels, next(biases))
-            _add_and_normalise(states, change, rest["narrow.norm"][layer])
+            _gelu((wide := product("widen", states)).ravel())
+            _add_and_normalise(states, product("narrow", wide), rest["narrow.norm"][layer])
         return _classified(states, rest["head.weight"], rest["head.bias"])
+
+    def _product(self, layer: int, matrix: str, inputs: F32) -> F32:
+        return linear(inputs, self._panels[layer, self._rest[f"{matrix}.start"] :], self._rest[matrix][layer])
 
 
 def _rows(matrix: NDArray[Any]) -> I64:
     """The address of each row, as the products take them."""
     return np.arange(len(matrix)) * matrix.strides[0] + matrix.ctypes.data
-
-
-@inline_kernel
-def _address(array: NDArray[Any]) -> int:
-    return int(np.int64(array.ctypes.data))
-
-
-def _linear(inputs: F32, panels: U8, bias: F32) -> tuple[F32, U8]:
-    """The product with the first matrix in `panels`, and the matrices that are left."""
-    count, depth = inputs.shape
-    rounded = np.empty((count, depth // BLOCK * ROUNDED), np.uint8)
-    out = np.empty((count, len(bias)), np.float32)
-    round_input(inputs.ctypes.data, rounded.ctypes.data, inputs.size)
-    used = _multiply(_rows(rounded), _rows(out), panels, depth, len(bias))
-    out += bias
-    return out, panels[used:]
-
-
-@lean_kernel
-def _multiply(lefts: I64, outs: I64, panels: U8, depth: int, width: int) -> int:
-    """Gives the bytes of the matrix. Each panel is fetched while the one before it is used."""
-    size = depth // BLOCK * block_bytes(8)
-    left_table, out_table = _address(lefts), _address(outs)
-    for panel in range(width // PANEL):
-        lines = _address(panels) + panel * size
-        multiply_integers(left_table, out_table, panel * PANEL * FLOAT, len(lefts), lines, size, depth, 8)
-    return width // PANEL * size
 
 
 def _attention(asked: F32, ends: I64) -> F32:
@@ -102,10 +74,10 @@ def _attention(asked: F32, ends: I64) -> F32:
 @lean_kernel
 def _attend(asked: F32, lefts: I64, outs: I64, scores: F32, score_rows: I64, panel: F32, ends: I64) -> None:
     start, width = 0, asked.shape[1] // 3
-    lines, weights = _address(panel), _address(score_rows)
+    lines, weights = address(panel), address(score_rows)
     for end in ends:
         count = end - start
-        queries, results = _address(lefts[start:]), _address(outs[start:])
+        queries, results = address(lefts[start:]), address(outs[start:])
         for head in range(0, width, _HEAD):
             for first in range(0, count, PANEL):
                 for token in range(min(PANEL, count - first)):
@@ -116,11 +88,13 @@ def _attend(asked: F32, lefts: I64, outs: I64, scores: F32, score_rows: I64, pan
                     queries, head * FLOAT, weights, first * FLOAT, count, lines, 0, _HEAD, FLOAT32, False
                 )
             for token in range(count):
-                softmax(scores[token, :count])
+                row = scores[token, : -(-count // 8) * 8]  # It is quick only on whole vectors.
+                row[count:] = -1e30
+                softmax(row)
             for first in range(head, head + _HEAD, PANEL):
                 for token in range(count):
                     value = asked[start + token, 2 * width + first :]
-                    copy(_address(value), lines + token * PANEL * FLOAT, PANEL)
+                    copy(address(value), lines + token * PANEL * FLOAT, PANEL)
                 multiply(weights, 0, results, first * FLOAT, count, lines, 0, count, FLOAT32, False)
         start = end
 

@@ -19,7 +19,7 @@ from enbanc.masking.detect.encoder import Encoder
 from enbanc.masking.match.words import GENERIC, ROLES, stems
 
 MODEL, REVISION = "dslim/bert-base-NER", "d1a3e8f13f8c3566299d95fcfc9a8d2382a9affc"
-FOLDER, TOKENIZER = f"names-2-{REVISION[:8]}", "tokenizer.json"
+FOLDER, TOKENIZER = f"names-2-{REVISION[:12]}", "tokenizer.json"
 
 _KINDS = ("MISC", "PER", "ORG", "LOC")
 """After "no name", the model has two classes for each: a name's first word, and a later one."""

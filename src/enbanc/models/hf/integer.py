@@ -64,7 +64,7 @@ def round_input(source: int, target: int, size: int) -> None:
         _round_block((source + block * BLOCK * FLOAT, target + block * ROUNDED))
 
 
-def _dot(code: Code, total: Any, unsigned: Any, signed: Any) -> Any:
+def add_products(code: Code, total: Any, unsigned: Any, signed: Any) -> Any:
     """Add to each lane the four products of its bytes."""
     builder = code.builder
     if _VNNI:
@@ -99,7 +99,7 @@ def _dots(code: Code, block: Any, inputs: Sequence[Any], bits: int) -> Iterator[
         for row, source in enumerate(inputs):
             codes = code.spread(code.load(WORD, source, 4 * word))
             for own, column in zip(dots, columns, strict=True):
-                own[row] = _dot(code, own[row], column, codes)
+                own[row] = add_products(code, own[row], column, codes)
     yield from dots
 
 
