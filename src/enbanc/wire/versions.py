@@ -7,10 +7,12 @@ import re
 import time
 from collections.abc import Iterable
 from importlib import metadata
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from enbanc.wire.channel import Channel
 from enbanc.wire.frames import PREAMBLE, VERSION
+
+if TYPE_CHECKING:  # `enbanc status` loads no numeric library.
+    from enbanc.wire.channel import Channel
 
 RELEASE = metadata.version("enbanc")
 _REMEMBER_S = 3.0
@@ -21,7 +23,7 @@ _WAITING = re.compile(
 """`refusal`, as the release before this one words it."""
 
 
-def other_version(closed: Channel[Any]) -> int | None:
+def other_version(closed: "Channel[Any]") -> int | None:
     """The peer's, if it is not ours."""
     differs = closed.preamble[:-1] == PREAMBLE[:-1] and closed.preamble != PREAMBLE
     return closed.preamble[-1] if differs else None
@@ -45,7 +47,7 @@ def waiting_firms(problems: Iterable[str], firms: Iterable[str]) -> set[str]:
     return waiting
 
 
-def advice_to_firm(closed: Channel[Any]) -> str:
+def advice_to_firm(closed: "Channel[Any]") -> str:
     """Nothing, unless that coordinator speaks another version."""
     if (version := other_version(closed)) is None:
         return ""
@@ -61,7 +63,7 @@ class OtherVersions:
     def __init__(self) -> None:
         self._heard: dict[str, tuple[int, float]] = {}
 
-    def note(self, closed: Channel[Any]) -> None:
+    def note(self, closed: "Channel[Any]") -> None:
         if (version := other_version(closed)) is not None:
             self._heard[closed.identity.name or closed.peer] = version, time.monotonic()
 
