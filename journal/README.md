@@ -162,6 +162,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [measuring](measuring.md) | A TCP relay emulates the links, and what counts as a session's speed | Yes; the relay now has several processes |
 | [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes; the coarse model is only in history |
 | [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
+| [hollow-lab](hollow-lab.md) | Many servers share a process, and coordinators invent tokens, to show one part at full size | Yes |
 
 ### The first scheduler
 
@@ -182,6 +183,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Records |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, by phase and by machine, after each big change |
 | [roofline](roofline.md) | A reader, top-ups and fewer coordinators each gain 2 to 5% in simulation, and none helps the slowest |
 | [rivals](rivals.md) | The rival designs, each built and run |
 | [engines-compared](engines-compared.md) | The Transformers back end's speed beside Transformers and llama.cpp |
