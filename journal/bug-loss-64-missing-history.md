@@ -10,4 +10,4 @@
 
 **Test.** `test_old_disks_stay_stopped_though_the_newest_history_is_missing`.
 
-**Cost and limit.** Nothing puts the file back, since the old disks never had it. The tester's script now sees no write confirmed, but still exits with 1, because a restore of that place's end is refused with "the history of its last timeline is missing or damaged". Rebuilding a history from the log was not tried.
+**Cost and limit.** Nothing puts the file back, since the old disks never had it. The tester's script now sees no write confirmed, but still exits with 1, because a restore of that place's end is refused with "the history of its last timeline is missing or damaged". Rebuilding a history from the log was not tried. [The file now has a copy](offsite-single-objects.md).

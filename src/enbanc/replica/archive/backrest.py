@@ -104,13 +104,13 @@ class BackRest(abc.ABC):
         await self._run("archive-push", file)
         self.spoiled.discard(file.name)
 
-    async def keep_history(self, file: Path) -> None:
+    async def keep_history(self, file: Path, suffix: str = "") -> None:
         """Reads a timeline's history back, and pushes it unless it is right. No checksum covers one."""
         number, found = await asyncio.to_thread(lambda: (file.stat().st_ino, file.read_bytes()))
         right, held = self._histories.setdefault((file.name, number), found), b""
         with tempfile.TemporaryDirectory(dir=self._settings.parent) as folder:
             await asyncio.to_thread(self._programs.hand_over, Path(folder))
-            copy = Path(folder, file.name)
+            copy = Path(folder, file.name + suffix)
             with contextlib.suppress(ProgramFailed):
                 held = await asyncio.to_thread(copy.read_bytes) if await self.get(copy) else b""
             if not is_history(right):

@@ -1,4 +1,8 @@
-"""The pgBackRest repository that outlives the nodes. It is encrypted, and only the primary writes to it."""
+"""The pgBackRest repository that outlives the nodes. It is encrypted, and only the primary writes to it.
+
+No restore may depend on one object. So each small file that all of them need has a copy, and the shipper
+keeps two backups.
+"""
 
 import json
 import re
@@ -14,12 +18,16 @@ from enbanc.replica.archive.plan import Part, Plan, covering
 from enbanc.replica.election.timelines import SEGMENT, History, is_history, parse_lsn, parse_name
 from enbanc.replica.postgres.programs import ProgramFailed, Programs
 
+COPY = ".copy"
+"""Ends the name of a file's copy. pgBackRest writes those of its own files."""
 _SILENCE_S = 10
 _UNREADABLE = 99
 """The status that `info` gives in place of an error."""
-_GARBLED = 95
-"""That of a file which cannot be deciphered."""
-_OF_A_TIMELINE = r"^[0-9A-F]{8}(\.history|[0-9A-F]{8})$"
+_MISSING, _GARBLED = 55, 95
+"""Those of a file that is not there, and of one that cannot be deciphered."""
+_TEXT = re.compile(r"[\t\n -~]+")
+"""The cipher has no checksum, but one changed bit turns 16 bytes into noise."""
+_OF_A_TIMELINE = r"^[0-9A-F]{8}(\.history(\.copy)?|[0-9A-F]{8})$"
 """Its history, or a folder of its log."""
 
 
@@ -32,6 +40,7 @@ class Holdings(NamedTuple):
     """The name of the newest whole file of log."""
     latest: int = 1
     """The highest timeline that it has any file of. That one's history may be missing."""
+    history_file: str = ""
 
     def leads_to(self, history: History) -> bool:
         return not self.history or self.history.leads_to(history)
@@ -79,28 +88,34 @@ class Offsite(BackRest):
         if not stanza["archive"]:
             return Holdings([], None, None)
         self._log = f"archive/{STANZA}/{stanza['archive'][-1]['id']}"
-        history = History(1, {})
+        history, text = History(1, {}), ""
         names = (await self._run("repo-ls", f"--filter={_OF_A_TIMELINE}", self._log)).split()
-        for name in [each for each in names if each.endswith(".history")][-1:]:
-            history = History.parse(int(name[:8], 16), await self._read_history(name))
+        for name in [each.removesuffix(COPY) for each in names if ".history" in each][-1:]:
+            text = await self._either(f"{self._log}/{name}")  # If it is empty, a descendant ships its own.
+            history = History.parse(int(name[:8], 16), text if is_history(text.encode()) else "")
         starts = [parse_lsn(each["lsn"]["start"]) for each in stanza["backup"]]
         latest = max((int(name[:8], 16) for name in names), default=1)
-        return Holdings(starts, history, stanza["archive"][-1]["max"], latest)
+        return Holdings(starts, history, stanza["archive"][-1]["max"], latest, text)
 
-    async def _read_history(self, name: str) -> str:
-        """Nothing, if it is damaged. A primary that descends from it then ships its own."""
-        try:
-            await self._run("repo-get", f"{self._log}/{name}", into=(fetched := self._scratch / name))
-        except ProgramFailed as error:
-            if error.status != _GARBLED:
-                raise
-            return ""
-        return content.decode() if is_history(content := fetched.read_bytes()) else ""
+    async def _either(self, path: str) -> str:
+        """A file's text, or else its copy's. Nothing, if both are missing or damaged."""
+        failure = None
+        for each in path, path + COPY:
+            try:
+                if _TEXT.fullmatch(text := await self._run("repo-get", each)):
+                    return text + "\n"
+            except ProgramFailed as error:
+                failure = failure if error.status in (_MISSING, _GARBLED) else error
+        if failure:
+            raise failure
+        return ""
 
     async def _listing(self) -> Catalog:
         listing = json.loads(await self._run("repo-ls", "--recurse", "--output=json"))
         sizes = {path: facts["size"] for path, facts in listing.items() if facts["type"] == "file"}
-        return Catalog.of(sizes, await self._run("repo-get", INFO))
+        if not (info := await self._either(INFO)):
+            raise Hindrance("its list of backups is missing or damaged")
+        return Catalog.of(sizes, info)
 
     def path(self, part: Part) -> str:
         return f"{self._log}/{part.file[:16]}/{part.name}"

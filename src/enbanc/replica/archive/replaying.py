@@ -15,7 +15,7 @@ from enbanc.replica.archive.catalog import INFO, Backup, Catalog
 from enbanc.replica.archive.failures import Hindrance, NoRoom
 from enbanc.replica.archive.location import Location, locate
 from enbanc.replica.archive.moments import Commit
-from enbanc.replica.archive.offsite import Offsite
+from enbanc.replica.archive.offsite import Holdings, Offsite
 from enbanc.replica.archive.plan import Plan, parts_in
 from enbanc.replica.archive.repository import FOLDER
 from enbanc.replica.archive.rivals import is_rival
@@ -31,6 +31,7 @@ from enbanc.wire.identity.authority import archive_key
 
 _REPLAYED = """SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint,
                       extract(epoch FROM pg_last_xact_replay_timestamp())::float"""
+_FETCHING = "restore_command = '"
 _NOT_REACHED = "recovery ended before configured recovery target was reached"
 
 Target = Commit | float | None
@@ -39,14 +40,19 @@ _Node = Timelines | None
 """The log of the node whose archive it is."""
 
 
+class Unreached(Hindrance):
+    """The log that can be read has no commit after the target, so PostgreSQL would not stop there."""
+
+
 class Archive:
     def __init__(
-        self, offsite: Offsite, programs: Programs, data: Path, held: Catalog, archived: History, node: _Node
+        self, offsite: Offsite, programs: Programs, data: Path, held: Catalog, archived: Holdings, node: _Node
     ) -> None:
-        history = _last_history(archived, node) if node else archived
+        history = archived.history or History(1, {})
+        self._history_file = archived.history_file.encode()
+        if node and (history := _last_history(history, node)) != archived.history:  # It is not archived yet.
+            self._history_file = node.history_file(history.timeline).read_bytes()
         self._node = node
-        self._unarchived = node.history_file(history.timeline) if node and history != archived else None
-        """The file of that history, if the node was stopped before it could archive it."""
         self._offsite = offsite
         self._programs = programs
         self._data = data
@@ -120,12 +126,8 @@ class Archive:
         shutil.rmtree(data, ignore_errors=True)
         if backup.restored_size > spare(data.parent):
             raise NoRoom
-        timeline = backup.timeline if self._unarchived else self._history.timeline
-        await self._offsite.unpack(backup, timeline, data, "--process-max=4", *_options(target))
-        if self._unarchived:  # pgBackRest may refuse a timeline that its repository does not know.
-            shutil.copyfile(self._unarchived, data / "pg_wal" / self._unarchived.name)
-            with (data / "postgresql.auto.conf").open("a") as settings:
-                settings.write(f"recovery_target_timeline = '{self._history.timeline}'\n")
+        await self._offsite.unpack(backup, backup.timeline, data, "--process-max=4", *_options(target))
+        self._aim()
         for file in self._last_files:
             shutil.copyfile(file, data / "pg_wal" / file.name)
         self._programs.hand_over(data / "pg_wal")
@@ -135,19 +137,28 @@ class Archive:
                     [(replayed, moment)] = await copy.read(_REPLAYED)
                     moment = moment or backup.began_at
                     if target is None and self._goes_on(replayed):
+                        last = max(moment, backup.ended_by)
                         raise Hindrance(
-                            f"its log cannot be read beyond {when(moment)}, though there is more. "
+                            f"its log cannot be read beyond {when(last)}, though there is more. "
                             "Try again, or give the rest up by naming that moment with --at"
                         )
                     yield copy, moment
         except ProgramFailed as error:
             if target is not None and _NOT_REACHED in str(error):
                 at = target.at if isinstance(target, Commit) else target
-                raise Hindrance(
+                raise Unreached(
                     f"its log does not reach {when(at)}, or could not be read so far. "
                     "If the archive should have that moment, try again. For its end, leave --at out"
                 ) from None
             raise
+
+    def _aim(self) -> None:
+        """At our history, whose file PostgreSQL must not fetch: the archive's may be damaged, or missing."""
+        timeline, settings = self._history.timeline, self._data / "postgresql.auto.conf"
+        if self._history.forks:
+            (self._data / "pg_wal" / f"{timeline:08X}.history").write_bytes(self._history_file)
+        text = settings.read_text().replace(_FETCHING, f"{_FETCHING}case %f in *.history) exit 1; esac; ")
+        settings.write_text(f"{text}recovery_target_timeline = '{timeline}'\n")
 
     async def last_commit(self, at: float) -> Commit | None:
         """The one with the latest stamp up to that moment. It reads all the log, after a first replay."""
@@ -180,9 +191,9 @@ async def opened(location: Location, key: Path | None) -> AsyncIterator[Archive]
         programs.hand_over(work.parent)
         offsite = Offsite(programs, work, location)
         offsite.configure(offsite.options(secret))
-        if not (history := (await offsite.holdings()).history):
+        if not (holdings := await offsite.holdings()).history:
             raise Hindrance("there is no archive")
-        archive = Archive(offsite, programs, data, await offsite.catalog(), history, node)
+        archive = Archive(offsite, programs, data, await offsite.catalog(), holdings, node)
         await archive.gather_end()
         yield archive
 

@@ -67,6 +67,10 @@ async def _fill_from(archive: replaying.Archive, target: replaying.Target, fill:
             async with archive.replayed(backup, target) as (copy, moment):
                 if not (better := await _nearer(archive, target, moment)):
                     return await fill(copy, moment)
+        except replaying.Unreached:
+            if target != backup.ended_by:
+                raise
+            return await _fill_from(archive, Commit(backup.ended_by, backup.stop), fill)  # the backup alone
         except (ProgramFailed, Damaged) as error:
             failures.append(error)
         else:

@@ -19,7 +19,7 @@ from enbanc.replica.archive.archiver import VERIFYING, Archiver
 from enbanc.replica.archive.catalog import Backup, Catalog
 from enbanc.replica.archive.failures import Failures, Hindrance, NoRoom
 from enbanc.replica.archive.location import locate
-from enbanc.replica.archive.offsite import Holdings, Offsite
+from enbanc.replica.archive.offsite import COPY, Holdings, Offsite
 from enbanc.replica.archive.plan import Part, Plan
 from enbanc.replica.archive.soundness import is_sound
 from enbanc.replica.archive.state import FOREIGN, OffsiteState
@@ -36,6 +36,8 @@ _ROUND_S = 2.0
 _WATCH_S = 60.0
 _AUDIT_S = 20.0
 _FIRST_RETRY_S, _LAST_RETRY_S = 2.0, 900.0
+_LEAST_BACKUPS = 2
+"""One bad file spoils a backup."""
 _PART = 256 << 10
 """A smaller part is followed by a longer one, so that a restore need not fetch one for each round."""
 _SPARED = 30
@@ -196,8 +198,8 @@ class Shipper:
         self._unread, self._left_stopped = False, not may_write
 
     async def _push_history(self, history: History) -> None:
-        if history.forks:
-            await self._offsite.keep_history(self._disk.timelines.history_file(history.timeline))
+        for suffix in ("", COPY) if history.forks else ():
+            await self._offsite.keep_history(self._disk.timelines.history_file(history.timeline), suffix)
 
     async def _inherits(self, held: Holdings, history: History) -> bool:
         """A store that went on from old disks would bury the archive's later commits under its own history.
@@ -317,7 +319,8 @@ class Shipper:
                     await self._expire(history)
                     expired = state
                 own, last = self._archiver.state.newest, max(self._ours, default=None)
-                if not last or last.start < self._lacking or (last.label < own and own != followed):
+                outdated = last and (last.start < self._lacking or (last.label < own and own != followed))
+                if outdated or len(self._ours) < _LEAST_BACKUPS:
                     await self._back_up(history, last.size if last else 0)
                     followed = own
                 pause_s = _FIRST_RETRY_S
