@@ -12,7 +12,9 @@
 
 The case then gave 0 of 40 wrong drafts, with one server and with two.
 
-**Tests.** `test_a_lone_server_that_goes_wrong_ends_without_sending_a_score` and `test_an_accused_process_is_never_seated_again`. The runbook's case waits for a dispute, which its fault no longer lives to cause, so it was rerun with a fault that spares the probes.
+The probe has since moved into [the next pass's batch](protocol-5.md#late-probes).
+
+**Tests.** `test_a_lone_server_that_goes_wrong_ends_and_its_last_lists_decide_no_token` and `test_an_accused_process_is_never_seated_again`. The runbook's case waits for a dispute, which its fault no longer lives to cause, so it was rerun with a fault that spares the probes.
 
 **Cost.** One more call of the model for each pass. Where a pass is bound by reading the weights, as for a lone session, that about doubles it, and it abandons the Transformers back end's look-ahead. Injected delays do not charge for the call, so benchmarks with stand-ins understate it.
 

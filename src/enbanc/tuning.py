@@ -179,6 +179,8 @@ class Tuning:
     """However many prompts are queued, a pass reads one part in this many of them."""
     linger: float = 0.4
     """A pass waits for the other coordinators' batches for at most this share of a usual pass."""
+    lull: float = 0.5
+    """A probe waits this share of one for a batch to go in, if batches have lately come so soon."""
 
     def long_among(self, tokens: float, texts: float, token_s: float = 0) -> int:
         """From how many tokens a text is long, where so many texts have so many in all."""

@@ -117,7 +117,7 @@ async def test_the_shortest_pass_of_a_model_whose_tokens_take_time_has_one_token
     """Otherwise a busy round would look fixed, and every draft free."""
     sizes = []
     monkeypatch.setattr(Pacer, "now", lambda _: 60.0 * sum(sizes))
-    assert await quickest_s(court, lambda prefix: sizes.append(len(prefix))) // 60 == 1 + 3  # its probe
+    assert await quickest_s(court, lambda prefix: sizes.append(len(prefix))) // 60 == 1
 
 
 @pytest.mark.parametrize("dropped", [False, True], ids=["still connected", "dropped"])

@@ -1,5 +1,6 @@
 """An engine and its firms' scorers, joined by queues in place of sockets."""
 
+import functools
 import random
 import zlib
 from collections import defaultdict, deque
@@ -43,6 +44,7 @@ class Rig:
         drafter=None,
         max_entries=1000,
         answer_s=STEP_S,
+        probed=False,
         **options,
     ):
         self.models = models or [MadeUp(firm) for firm in range(len(weights))]
@@ -56,7 +58,10 @@ class Rig:
         )
         self.engine = Engine(self.roster, drafter, **options)
         self.servers, self.max_entries, self.now = servers, max_entries, 0.0
-        self.scorers = [Scorer(max_entries=max_entries, audits=True) for _ in range(len(weights) * servers)]
+        self.scorer = functools.partial(Scorer, probed=probed)
+        self.scorers = [
+            self.scorer(max_entries=max_entries, audits=True) for _ in range(len(weights) * servers)
+        ]
         self.answer_s, self.moved_at = answer_s, defaultdict(float)
         self.down, self.up = defaultdict(deque), defaultdict(deque)
         self.written, self.decided, self.halted, self.read = defaultdict(list), [], [], 0
@@ -66,7 +71,7 @@ class Rig:
     def restart(self, link, max_entries, audits=True):
         """The server comes back as a new process, with those settings."""
         self.engine.detach(link)
-        self.scorers[link] = Scorer(max_entries=max_entries, audits=audits)
+        self.scorers[link] = self.scorer(max_entries=max_entries, audits=audits)
         self.connect(link, max_entries=max_entries, audits=audits)
 
     def connect(self, link, model=None, *, max_entries=None, audits=True):

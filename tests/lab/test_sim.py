@@ -48,15 +48,15 @@ def speeds(lanes=1, firm=FIRM, codes=None, drafter=None, **options):
     return np.array([summarize(record).speed for record in records if record.outcome == "finished"])
 
 
-def test_lockstep_takes_a_round_trip_and_a_pass_for_each_chain():
-    round_s = 0.03 + 0.02 + 5 * 100e-6
+def test_lockstep_takes_a_round_trip_a_pass_and_a_probe_for_each_chain():
+    round_s = 0.03 + 0.02 + 5 * 100e-6 + 0.02 + 3 * 100e-6
     assert speeds(policy="lockstep", draft_tokens=4) == pytest.approx(5 / round_s, rel=0.01)
 
 
 def test_a_wrong_drafter_learns_nothing_from_the_order_of_the_candidates():
     codes = certain(3)
     codes[-1, :, :2] = code_of(0.1), code_of(0.5)
-    assert speeds(codes=codes, policy="lockstep", draft_tokens=4) == pytest.approx(1 / 0.0505, rel=0.01)
+    assert speeds(codes=codes, policy="lockstep", draft_tokens=4) == pytest.approx(1 / 0.0708, rel=0.01)
 
 
 def test_the_planner_keeps_the_firms_nearly_full_and_stays_under_the_roofline():

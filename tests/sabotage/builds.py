@@ -102,6 +102,19 @@ def coordinator_lets_a_capped_twin_withhold(patch: Patch) -> None:
     patch(Server, "outranked", lambda *_: (False, False))
 
 
+def coordinator_awaits_no_probe(patch: Patch) -> None:
+    """A list counts as soon as it comes, although its server may have gone wrong as it scored it."""
+    from enbanc.coordinator.verify import answers
+
+    decode = answers.decode
+
+    def trusting(payload: bytes) -> Any:
+        head, scores = decode(payload)
+        return head._replace(unproven=False), scores
+
+    patch(answers, "decode", trusting)
+
+
 def coordinator_refers_no_session(patch: Patch) -> None:
     """A session stays at a home that withholds its list, although another server would disclose it."""
     from enbanc.coordinator.placement.homes import Homes
@@ -131,7 +144,7 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
     from enbanc.forest.errors import ProtocolError
     from enbanc.forest.scores import DIGEST_MASK
 
-    take, decode, tables = answers.Answers.take, answers.decode, []
+    take, file, decode, tables = answers.Answers.take, answers.Answers.file, answers.decode, []
 
     def taking(self: answers.Answers, *arguments: Any) -> Any:
         tables[:] = [self._editor]
@@ -140,7 +153,10 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
         except ProtocolError:
             tables.clear()
             taken = take(self, *arguments)
-        return taken and taken._replace(contradicted=taken.contradicted[:0])
+        return taken
+
+    def filing(*arguments: Any) -> Any:
+        return (filed._replace(contradicted=filed.contradicted[:0]) for filed in file(*arguments))
 
     def renewing(payload: bytes) -> Any:
         if not tables:
@@ -150,5 +166,6 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
         return head._replace(serial=editor.serial - 1), scores._replace(digests=digests)
 
     patch(answers.Answers, "take", taking)
+    patch(answers.Answers, "file", filing)
     patch(answers, "decode", renewing)
     patch(Latecomers, "disputes", lambda *_: {})

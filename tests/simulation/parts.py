@@ -147,14 +147,17 @@ class Server:
 
         def row(prefix: I32) -> F32:
             self.scored.add(tuple(prefix.tolist()))
-            return model.probabilities(0, prefix)
+            self.has_erred |= self.is_wrong
+            return model.probabilities(0, prefix[:-1] if self.is_wrong and len(prefix) > 1 else prefix)
 
         self.model = Toy(model.fingerprint, model.vocabulary.size, row)
         self.restart(cap)
 
     def restart(self, cap: int) -> None:
         self.cap = cap
-        self.scorer = Scorer(max_entries=cap, audits=True)
+        self.is_wrong = self.has_erred = False
+        """Whether it now gives the row of another prefix, and whether it has done so yet."""
+        self.scorer = Scorer(max_entries=cap, audits=True, probed=True)
         self.running: Pass | None = None
 
 

@@ -123,6 +123,16 @@ def storm(seed: int) -> Counter[str]:
     return calm(world)
 
 
+def while_servers_go_wrong(seed: int) -> Counter[str]:
+    """Each sends one pass's wrong lists, and is restarted when the next pass's probe shows it."""
+    world = World(seed)
+    for _ in range(600):
+        if world.random.random() < 0.02:
+            world.random.choice(world.servers).is_wrong = True
+        world.random.choice(world.moves())()
+    return calm(world)
+
+
 def crash_at(seed: int, step: int, crash: Fault) -> bool:
     """One crash, before that step of a healthy run. False if the run is not so long."""
     world = World(seed)

@@ -20,6 +20,7 @@ from tests.simulation.schedules import (
     beside_a_capped_twin,
     crash_at,
     storm,
+    while_servers_go_wrong,
     while_the_generous_twin_restarts,
 )
 
@@ -58,6 +59,17 @@ def test_no_session_fails_while_a_server_that_could_prove_its_token_is_away() ->
     seen = sum(map(while_the_generous_twin_restarts, range(25)), Counter[str]())
     assert seen["awaited a server"]
     assert not seen["capped"]
+
+
+def test_a_server_that_goes_wrong_between_a_pass_and_its_probe_changes_no_token() -> None:
+    seen = sum(map(while_servers_go_wrong, range(60)), Counter[str]())
+    assert min(seen["failed a probe"], seen["tokens"]) > 60
+
+
+def test_a_build_that_awaits_no_probe_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    builds.coordinator_awaits_no_probe(monkeypatch.setattr)
+    with pytest.raises(AssertionError, match=r"differs from the reference|honest firm was blamed"):
+        list(map(while_servers_go_wrong, range(60)))
 
 
 def test_work_that_is_lost_on_its_way_to_an_idle_server_gets_no_firm_blamed() -> None:

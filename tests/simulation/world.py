@@ -270,6 +270,10 @@ class World:
         if server.running is None:
             server.running = server.scorer.next_pass()
             return
+        if server.has_erred:  # This pass has the probe for the last.
+            self.seen["failed a probe"] += 1
+            self.crash_server(server)
+            return
         feeds = {each.id: each for each in self.connections if each.server is server and each.server_open}
         for answer in server.running.run():
             self.answers.append(answer.payload)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
@@ -16,11 +17,12 @@ from enbanc.tuning import Tuning
 from enbanc.wire.link import Accused
 from enbanc.worker import node
 from enbanc.worker.cache import run_chores
+from enbanc.worker.effort import Effort
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.node import Uplink, Worker
 from enbanc.worker.twins.exchange import Exchange
-from enbanc.worker.watched import Unsound
-from tests.worker.summing import Summing
+from enbanc.worker.watched import Calls, Unsound
+from tests.worker.summing import Summing, asking
 from tests.worker.test_holdings import flat
 
 
@@ -30,7 +32,7 @@ async def test_a_parcel_that_was_packed_while_idle_leaves_only_after_its_probe(
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"])
     worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": flat("m")}, 1))
     probing, may_end, parcel = threading.Event(), threading.Event(), MagicMock()
-    monkeypatch.setattr(worker._pacer, "_prove", lambda: (probing.set(), may_end.wait(60), [])[-1])
+    monkeypatch.setattr(worker._pacer, "_prove", lambda _: (probing.set(), may_end.wait(60), Calls())[-1])
     monkeypatch.setattr(worker.twins, "_port", Mock())
     line = worker.twins.outgoing[1] = Mock()
     worker.scorer.exchange.link(1)
@@ -62,8 +64,11 @@ class WrongLater(Summing):
         return states + np.float32(self.wrong) * (np.arange(start, len(prefix)) >= 16)
 
 
+@pytest.mark.parametrize("packed", ["while idle", "in a pass"])
 @pytest.mark.parametrize("wrong", [False, True])
-async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(tmp_path, wrong) -> None:
+async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(
+    tmp_path, wrong, packed
+) -> None:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"])
     worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := WrongLater())}, 1))
     own, its = (mirror_of(worker.holdings.models[model.fingerprint], at, 1, 100) for at in range(2))
@@ -73,10 +78,20 @@ async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(
     taker.link(0)
     taker.take(0, 1)
     giver.hear(1, dict(taker.beats(0, 1, 0))[0], 0)
-    worker.caches.add_chores(giver.give(0))
     model.wrong = wrong
+
+    async def one_pass(chores) -> None:
+        worker.twins.flush()
+        score = partial(own.model.score, asking({77: np.arange(3, 9, dtype=np.int32)}))
+        await worker._pacer.run(partial(run_chores, [score, *chores]), Effort(1), 0, later=True)
+
     with contextlib.suppress(Unsound):
-        await worker._idle(0)
+        if packed == "while idle":
+            worker.caches.add_chores(giver.give(0))
+            await worker._idle(0)
+        else:
+            await one_pass(giver.give(0))
+            await one_pass([])
     worker.twins.flush()
     sent = [each.shape[0] for call in line.send_beat.call_args_list for each in call.args[0].parcels]
     assert sent == ([] if wrong else [99])

@@ -9,6 +9,7 @@ import pytest
 from enbanc.config import WorkerConfig
 from enbanc.worker.effort import Effort
 from enbanc.worker.pacer import Pacer
+from enbanc.worker.watched import Calls
 
 
 def pacer(**injected: Any) -> Pacer:
@@ -24,11 +25,12 @@ async def test_no_answer_leaves_before_the_pass_ends() -> None:
     assert time.monotonic() - before >= 0.080
 
 
-async def test_each_probe_lasts_as_a_pass_of_its_own() -> None:
+@pytest.mark.parametrize("calls", [Calls(1, 2, 51), Calls(0, 2, 51), Calls(3, 0, 51)])
+async def test_each_call_of_the_model_lasts_as_a_pass_and_probes_tokens_count(calls: Calls) -> None:
     config = WorkerConfig(
         firm="f", identity="i", models=["m"], coordinators=["c:1"], pass_ms=30, position_us=1000
     )
-    paced = Pacer(config, lambda: [3, 48])
+    paced = Pacer(config, lambda _: calls)
     before = time.monotonic()
     await paced.run(lambda: None, Effort(9), paced.now())
     assert time.monotonic() - before >= 0.150

@@ -28,7 +28,7 @@ class Nodes(NamedTuple):
     child: I32
     sibling: I32
     born: I64
-    heard: I32
+    guides: I32
     refusals: I32
     verdict: I32
 

@@ -17,7 +17,8 @@ MARK = np.dtype(
     [
         ("born", np.int64),  # the serial of the work that first named the node
         ("asked_at", np.float64),
-        ("heard", np.int32),  # how many firms have given a list
+        ("guides", np.int32),  # how many firms have sent a list
+        ("heard", np.int32),  # how many have one in the table, where it gets once a probe has vouched for it
         ("refusals", np.int32),  # how many firms have withheld a list or failed
         ("news", np.int32),  # whether a list has come since a proof was last tried
         ("verdict", np.int32),  # the token, once every firm's list decides it
@@ -32,7 +33,8 @@ CELL = np.dtype(
         ("missing", np.int64),  # the mass outside the top K, if the firm rebuilt its own row
         ("level", np.int16),  # of the question that the list answers
         ("state", np.int16),  # see verify/states.py
-        ("server", np.int32),  # that sent the list
+        ("server", np.int16),  # that sent the list
+        ("guided", np.int16),  # whether the firm counts among the node's guides
     ]
 )
 """One firm's answer for one node."""
@@ -96,10 +98,10 @@ def _new_node(trees: Trees) -> int:
     node = trees.free[cursor["taken"]]
     cursor["taken"] += 1
     mark = trees.marks[node]
-    mark["born"], mark["asked_at"], mark["heard"] = cursor["serial"], cursor["now"], 0
+    mark["born"], mark["asked_at"], mark["heard"], mark["guides"] = cursor["serial"], cursor["now"], 0, 0
     mark["news"], mark["verdict"], mark["dropped"], mark["refusals"] = 0, NONE, 0, 0
     for cell in trees.cells[node]:
-        cell["count"], cell["level"], cell["state"] = -1, 0, AWAITED
+        cell["count"], cell["level"], cell["state"], cell["guided"] = -1, 0, AWAITED, 0
     return int(node)
 
 

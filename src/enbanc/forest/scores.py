@@ -13,7 +13,7 @@ from enbanc.forest import rice
 from enbanc.forest.errors import ProtocolError
 from enbanc.jit import kernel
 
-_HEAD = struct.Struct("<qq8sI?ffI?IIII")
+_HEAD = struct.Struct("<qq8sI?ffI??IIII")
 _LIST = np.dtype([("digest", "<u4"), ("cutoff", "<u2")])
 _ROWS_AT, _ROW_BYTES = _HEAD.size, _LIST.itemsize
 
@@ -51,6 +51,8 @@ class Head(NamedTuple):
     """How many of other coordinators' sessions have their home at this server."""
     leaving: bool = False
     """Whether the server is about to stop, and would have its sessions moved to the firm's others."""
+    unproven: bool = False
+    """Whether its lists still await a probe. The mirror's next answer comes only if that is passed."""
 
 
 class Columns(NamedTuple):

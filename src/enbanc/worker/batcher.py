@@ -57,6 +57,10 @@ class Batcher:
         self.long_reads, self._long = LongReads(self.meter, tuning), int(tuning.long_text)
         self.parks = False
         """Set it once any model that serves here parks sessions."""
+        self.probed = False
+        """As in `Scorer`."""
+        self.only_probe_left = False
+        """Whether the last pass gave lists that await their probe, and left nothing else to do."""
         self.leaving = False
         """Set it to have the coordinators move this server's sessions to the firm's others."""
         self.lacks_room = False
@@ -67,7 +71,7 @@ class Batcher:
 
     def plan(self, now: float, idle: list[Mirror]) -> Pass | None:
         """The mirrors that need nothing are added to `idle`."""
-        mirrors = self._mirrors.values()
+        mirrors, self.only_probe_left = self._mirrors.values(), False
         held, homes = sum(x.held for x in mirrors), sum(x.homes for x in mirrors)
         self._long = self._tuning.long_among(held, homes, self.meter.sure_token_s)
         if self._has_finished:  # Other sessions may be waiting to read the same text.
@@ -137,6 +141,7 @@ class Batcher:
                 work.add(effort)
                 warm = behind + demand.awaited_under_way <= reading / len(self._mirrors)
                 work.shares.append(self._share(feed, mirror, chosen, backlog_s, warm=bool(warm)))
+        self.only_probe_left = not backlog_s and any(share.head.unproven for share in work.shares)
         if (precedents := self._caches.read_precedents(max(work.tokens, 1))).tokens:
             work.read += int(precedents.tokens)
             work.add(precedents)
@@ -221,6 +226,7 @@ class Batcher:
             sum(x.homes for x in self._mirrors.values()) - mirror.homes,
             self.leaving,
         )
-        head = Head(*mirror.next_head()[:4], warm, backlog_s, *load)
+        unproven = self.probed and len(chosen[0]) > 0
+        head = Head(*mirror.next_head(unproven=unproven)[:4], warm, backlog_s, *load, unproven)
         questions = self._disclosure.questions(mirror.forest, chosen[0], mirror.model.vocabulary.size)
         return Share(feed, mirror.model, head, *chosen, questions)

@@ -93,10 +93,11 @@ class Disclosure:
             specials.append(_Special(place, slot, named, int(self._caps[slot["audit"]])))
         return Questions(batch, withheld, specials)
 
-    def answer(self, model: Model, questions: Questions) -> tuple[Lists, Records]:
-        """Run the model. Returns a list and a remark for each position."""
+    def answer(
+        self, model: Model, questions: Questions, lists: Lists, failed: list[int]
+    ) -> tuple[Lists, Records]:
+        """From what the model gave for their batch: a list and a remark for each position."""
         batch, withheld, specials = questions
-        lists, failed = containment.score(model, batch)
         remarks = np.zeros(len(batch.asks), REMARK)
         if not (failed or specials or len(withheld)):
             return lists, remarks

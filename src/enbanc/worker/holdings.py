@@ -18,7 +18,7 @@ from enbanc.wire.link import MAX_MODELS, Offer
 from enbanc.worker.pool import Limits, Pool, Pooled
 from enbanc.worker.seals import digest_of_weights
 from enbanc.worker.threads import guarded
-from enbanc.worker.watched import Watched, unsound
+from enbanc.worker.watched import Calls, Watched, unsound
 
 _UNUSED_S = 5.0
 """How long an unlisted model must be said to be out of use, so that every coordinator has had its say."""
@@ -96,14 +96,17 @@ class Holdings:
         pools = {folder: x.pools[fingerprint] for folder, x in self._held.items() if fingerprint in x.pools}
         return pools.get(self.folders[fingerprint]) if pools else None
 
-    def prove(self, *, fully: Container[str] = ()) -> list[int]:
+    @property
+    def owes_probe(self) -> bool:
+        return any(each.due for held in list(self._held.values()) for each in held.watched.values())
+
+    def prove(self, *, fully: Container[str] = (), later: bool = False) -> Calls:
         """As `Watched.prove`, for every model, and `fully` for those named. It runs on the models' thread."""
-        return [
-            tokens
-            for held in list(self._held.values())
-            for name, watched in held.watched.items()
-            if (tokens := watched.prove(held.models[name], fully=name in fully))
-        ]
+        calls = Calls()
+        for held in list(self._held.values()):
+            for name, watched in held.watched.items():
+                calls = calls.plus(watched.prove(held.models[name], fully=name in fully, later=later))
+        return calls
 
     def check_weights(self) -> None:
         """Raise Unsound if any has changed. Probes read few of them. It may run beside the passes."""

@@ -238,8 +238,9 @@ class Mirror:
         found = _claim(self.forest.nodes, self.forest.slots, flags, served, reads, drafts)
         return found[:3], Effort(*found[3:])
 
-    def next_head(self) -> Head:
-        self._head, self.owes = self._head._replace(number=self._head.number + 1), False
+    def next_head(self, *, unproven: bool) -> Head:
+        """An `unproven` answer needs another after it, to vouch for it."""
+        self._head, self.owes = self._head._replace(number=self._head.number + 1), unproven
         return self._head
 
     def _open(self, opening: Open) -> None:

@@ -76,7 +76,7 @@ from enbanc.worker.status.timesheet import Timesheet
 from enbanc.worker.status.watch import Watch
 from enbanc.worker.testimony import disputed_text, give_testimony, read_ahead
 from enbanc.worker.twins.network import Twins
-from enbanc.worker.watched import Unsound
+from enbanc.worker.watched import Calls, Unsound
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
@@ -120,7 +120,9 @@ class Worker:
         """Every open connection, whether or not it has a lane."""
         self._listed = listed or (lambda: config.models)
         self.caches = Caches(Bounds(config.cache_tokens, config.cache_mib << 20), holdings.pool)
-        self.scorer = Scorer(max_entries=config.max_entries, audits=config.audits, caches=self.caches)
+        self.scorer = Scorer(
+            max_entries=config.max_entries, audits=config.audits, caches=self.caches, probed=True
+        )
         self.feed_ids = itertools.count()
         self.routes: dict[int, tuple[Uplink, int, str]] = {}
         """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
@@ -226,7 +228,7 @@ class Worker:
         """A busy server sees no short pass. With a long one as its shortest, drafts would look free."""
         least_pass = partial(score_one_token, next(iter(self.holdings.models.values())))
         for _ in range(_LEAST_PASSES):
-            await self._pacer.run(least_pass, Effort(1), self._pacer.now())
+            await self._pacer.run(least_pass, Effort(1), self._pacer.now(), later=True)
 
     async def _drain(self) -> None:
         """Go on answering for as long as sessions are leaving for the firm's other servers."""
@@ -249,11 +251,12 @@ class Worker:
                 for uplink in self.connections:
                     uplink.send(Offers(self.holdings.offers))
 
-    def _prove(self) -> list[int]:
+    def _prove(self, later: bool) -> Calls:
         """States outlive this process at a twin, which may never hear of a later probe."""
-        probes = self.holdings.prove(fully=(givers := self.scorer.exchange.givers))
-        givers.clear()
-        return probes
+        exchange = self.scorer.exchange
+        calls = self.holdings.prove(fully=exchange.givers, later=later)
+        exchange.end_packing(proven=not self.holdings.owes_probe)
+        return calls
 
     async def _probes(self) -> NoReturn:
         while True:
@@ -343,7 +346,7 @@ class Worker:
             self._long_pass_until = began + excused_s(
                 expected_s or self._pacer.usual_s, work.read + work.restored, self._pacer.shortest_s
             )
-            for answer in await self._pacer.run(work.run, work.effort, started):
+            for answer in await self._pacer.run(work.run, work.effort, started, later=True):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
                     uplink.answer(frame(lane, answer.payload))
@@ -365,7 +368,7 @@ class Worker:
         """Do some of the prefix cache's own work, or else wait to be asked."""
         self.twins.flush()
         read = self.caches.read_precedents(0)
-        if chores := self.caches.take_chores():
+        if (chores := self.caches.take_chores()) or self.holdings.owes_probe:
             run, self.twins.unproven = partial(run_chores, chores), True
             await (self._pacer.run(run, read, started) if read.tokens else self._pacer.aside(run))
             self.twins.unproven = False
@@ -578,7 +581,7 @@ class Uplink(Channel[ToWorker]):
     def on_payload(self, lane: int, payload: bytes) -> None:
         if lane not in self._feeds:
             raise ProtocolError(f"a request on lane {lane}, which is not open")
-        self._worker.scorer.receive(self._feeds[lane], payload)
+        self._worker.scorer.receive(self._feeds[lane], payload, time.monotonic())
         self._worker.asked.set()
 
     def on_close(self, reason: str) -> None:

@@ -6,13 +6,14 @@ import random
 import statistics
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from enbanc.config import WorkerConfig
 from enbanc.worker.effort import Effort, injected
 from enbanc.worker.threads import guarded
+from enbanc.worker.watched import Calls
 
 _Result = TypeVar("_Result")
 _LATEST = 9
@@ -21,11 +22,8 @@ _LATEST = 9
 class Pacer:
     """With nothing injected, a pass takes just its real compute time."""
 
-    def __init__(self, config: WorkerConfig, prove: Callable[[], Sequence[int]] = tuple) -> None:
-        """`prove` follows each piece of work, whose result is lost if it raises.
-
-        It returns the tokens of each call that it made of a model, and each is charged as a pass.
-        """
+    def __init__(self, config: WorkerConfig, prove: Callable[[bool], Calls] = lambda _later: Calls()) -> None:
+        """`prove` ends each piece of work, whose result is lost if it raises. Each call costs a pass."""
         self._config, self._prove = config, prove
         self._random = random.Random(config.stall_seed)
         self._thread = ThreadPoolExecutor(1, "pass")
@@ -45,9 +43,14 @@ class Pacer:
         """Seconds on a clock that stands still during a stall."""
         return time.monotonic() - self._frozen_s
 
-    async def run(self, work: Callable[[], _Result], effort: Effort, started: float) -> _Result:
-        """The result of a pass whose `effort` was fixed at `started`, once the pass has ended."""
-        result, probes = await self._proven(work, started + self._lasts_s(effort))
+    async def run(
+        self, work: Callable[[], _Result], effort: Effort, started: float, *, later: bool = False
+    ) -> _Result:
+        """The result of a pass whose `effort` was fixed at `started`, once the pass has ended.
+
+        With `later`, its probe may be left to the next pass.
+        """
+        result, passes = await self._proven(work, effort, started, later=later, least=1)
         if tokens := effort.tokens:
             self._latest_s.append(self.now() - started)
             if (
@@ -55,12 +58,12 @@ class Pacer:
             ):  # A model may have begun such a pass before it was asked.
                 self.shortest_s = min(self.shortest_s, self._latest_s[-1])
             self._last_tokens = tokens
-        self._stall_by_chance(1 + probes)
+        self._stall_by_chance(passes)
         return result
 
     async def aside(self, work: Callable[[], object]) -> None:
         """Do work that runs no token through the model, on the thread that the passes use."""
-        self._stall_by_chance((await self._proven(work, self.now()))[1])
+        self._stall_by_chance((await self._proven(work, Effort(), self.now(), later=False, least=0))[1])
 
     async def stall_at_random(self) -> None:
         """Freeze `stalls_per_s` times a second on average, busy or idle."""
@@ -72,24 +75,24 @@ class Pacer:
             self._freeze()
             await asyncio.sleep(0)
 
-    async def _proven(self, work: Callable[[], _Result], end: float) -> tuple[_Result, int]:
-        """The result of work that lasts until `end`, and the number of probes that followed it."""
+    async def _proven(
+        self, work: Callable[[], _Result], effort: Effort, started: float, *, later: bool, least: int
+    ) -> tuple[_Result, int]:
+        """The result, and the number of passes that it was charged as."""
 
         def paced() -> tuple[_Result, int, float]:
-            result = guarded(work)
+            result, calls = guarded(work), guarded(lambda: self._prove(later))
+            passes = max(calls.probes + max(calls.scorings, effort.tokens > 0), least)
+            whole = effort._replace(tokens=effort.tokens + calls.probe_tokens)
+            end = started + passes * self._config.pass_ms / 1e3 + whole.lasts_s(self._each_s)
             self._sleep_until(end)  # here, because the event loop's timers round to milliseconds
-            began, probes = self.now(), guarded(self._prove)
-            self._sleep_until(proven_at := began + sum(self._lasts_s(Effort(size)) for size in probes))
-            return result, len(probes), proven_at
+            return result, passes, end
 
         loop = asyncio.get_running_loop()
-        result, probes, proven_at = await loop.run_in_executor(self._thread, paced)
-        while self.now() < proven_at:  # a stall began just as the thread finished
-            await loop.run_in_executor(self._thread, self._sleep_until, proven_at)
-        return result, probes
-
-    def _lasts_s(self, effort: Effort) -> float:
-        return self._config.pass_ms / 1e3 + effort.lasts_s(self._each_s)
+        result, passes, end = await loop.run_in_executor(self._thread, paced)
+        while self.now() < end:  # a stall began just as the thread finished
+            await loop.run_in_executor(self._thread, self._sleep_until, end)
+        return result, passes
 
     def _stall_by_chance(self, passes: int) -> None:
         for _ in range(passes):

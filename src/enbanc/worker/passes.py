@@ -3,7 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from enbanc.decoding.arrays import I32, I64
+from enbanc.decoding.arrays import I32, I64, Lists, joined
+from enbanc.decoding.batches import merged, split
 from enbanc.forest.scores import Columns, Head, encode
 from enbanc.models.base import Model
 from enbanc.worker import containment
@@ -29,6 +30,34 @@ class Share(NamedTuple):
     digests: I64
     levels: I64
     questions: Questions
+
+
+def _calls(shares: list[Share]) -> list[list[int]]:
+    """The shares that have nodes, in groups with one model. A batch may not have a session twice."""
+    groups: list[tuple[Model, set[int], list[int]]] = []
+    for at, share in enumerate(shares):
+        if handles := set(share.questions.batch.asks["handle"].tolist()):
+            for model, held, members in groups:
+                if model is share.model and held.isdisjoint(handles):
+                    held.update(handles)
+                    members.append(at)
+                    break
+            else:
+                groups.append((share.model, handles, [at]))
+    return [members for *_, members in groups]
+
+
+def _score(shares: list[Share]) -> list[tuple[Lists, list[int]]]:
+    """Each share's lists and failed positions. A call of a model is a pass, so coordinators share one."""
+    scored: dict[int, tuple[Lists, list[int]]] = {}
+    for members in _calls(shares):
+        model, batches = shares[members[0]].model, [shares[at].questions.batch for at in members]
+        lists, failed = containment.score(model, merged(batches) if len(batches) > 1 else batches[0])
+        counts, start = [len(batch.asks) for batch in batches], 0
+        for at, count, own in zip(members, counts, split(lists, counts), strict=True):
+            scored[at] = own, [place - start for place in failed if 0 <= place - start < count]
+            start += count
+    return [scored.get(at) or (joined([]), []) for at in range(len(shares))]
 
 
 @dataclass(slots=True)
@@ -69,9 +98,9 @@ class Pass:
         for model, handle, prefix in self.reads:
             containment.read(model, handle, prefix)
         answers = []
-        for feed, model, head, nodes, digests, levels, questions in self.shares:
-            lists, remarks = self.disclosure.answer(model, questions)
-            payload = encode(head, Columns(nodes, digests, levels, lists, remarks))
-            answers.append(Answer(feed, payload, len(nodes), int(lists.ends[-1])))
+        for share, (lists, failed) in zip(self.shares, _score(self.shares), strict=True):
+            lists, remarks = self.disclosure.answer(share.model, share.questions, lists, failed)
+            payload = encode(share.head, Columns(share.nodes, share.digests, share.levels, lists, remarks))
+            answers.append(Answer(share.feed, payload, len(share.nodes), int(lists.ends[-1])))
         run_chores(self.afterwards)
         return answers

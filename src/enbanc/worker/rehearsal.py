@@ -23,7 +23,7 @@ def rehearsals(model: Model) -> Iterator[Model]:
 
 
 class _Rehearsed(Relay):
-    """Every pass is followed by an empty one and a probe, and all that it exports goes through a parcel."""
+    """Every pass has the probe for the last and is followed by an empty one. Exports go through a parcel."""
 
     def __init__(self, model: Model, limits: Limits) -> None:
         self._holdings = Holdings({"": model}, 1, limits)
@@ -32,7 +32,7 @@ class _Rehearsed(Relay):
     def score(self, batch: Batch) -> Lists:
         lists = self._model.score(batch)
         containment.score(self._model, Batch(batch.tokens, batch.asks[:0]))
-        self._holdings.prove()
+        self._holdings.prove(later=True)
         return lists
 
     def export(self, stretches: Stretches) -> States:

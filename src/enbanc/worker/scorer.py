@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.decoding.batches import merged
 from enbanc.decoding.blend import UNIFORM
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.trees import Forest
@@ -29,8 +30,15 @@ from enbanc.worker.twins.exchange import Exchange
 
 class Scorer:
     def __init__(
-        self, *, max_entries: int, audits: bool, caches: Caches | None = None, tuning: Tuning | None = None
+        self,
+        *,
+        max_entries: int,
+        audits: bool,
+        caches: Caches | None = None,
+        tuning: Tuning | None = None,
+        probed: bool = False,
     ) -> None:
+        """With `probed`, each pass's lists wait for a probe, which the caller must add to the next pass."""
         self._tuning = tuning or Tuning()
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
@@ -42,6 +50,7 @@ class Scorer:
         self._gathering = Gathering()
         disclosure = Disclosure(max_entries=max_entries, audits=audits)
         self.batcher = Batcher(self._mirrors, self.caches, disclosure, self._tuning)
+        self.batcher.probed = probed
 
     @property
     def sessions(self) -> int:
@@ -105,7 +114,7 @@ class Scorer:
         self.caches.release(feed)
         self.texts.leave(feed)
 
-    def receive(self, feed: int, payload: bytes) -> None:
+    def receive(self, feed: int, payload: bytes, now: float = 0.0) -> None:
         work = Work.decode(payload)
         if work.mirror is not None:
             self._orphan(feed)
@@ -122,17 +131,20 @@ class Scorer:
             self._orphan(feed)
             raise
         if mirror.sessions:
-            self._gathering.note(feed, mirror.scored, awaited=work.awaited)
+            self._gathering.note(feed, mirror.scored, now, awaited=work.awaited)
         else:
             self._gathering.leave(feed)
         self.caches.follow(feed, mirror)
 
     def linger(self, now: float) -> float:
-        """How much longer to wait for other coordinators before the next pass."""
+        """How much longer to wait for coordinators before the next pass."""
         self.batcher.end_pass(now)
         if self.batcher.long_reads.queue:
             return 0
-        return self._gathering.linger(now, self._tuning.linger * self.batcher.meter.usual_s)
+        usual_s, tuning = self.batcher.meter.usual_s, self._tuning
+        if self.batcher.only_probe_left and (wait_s := self._gathering.lull(now, tuning.lull * usual_s)):
+            return wait_s
+        return self._gathering.linger(now, tuning.linger * usual_s)
 
     def next_pass(self, now: float = 0.0) -> Pass | None:
         """Fix the tokens of the next pass, if there is anything to do. Call it as soon as a pass ends."""
@@ -180,4 +192,5 @@ def warm() -> None:
     scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())
     if work := scorer.next_pass():
         work.run()
+        merged([work.shares[0].questions.batch])
     scorer.next_pass()

@@ -19,7 +19,7 @@ from enbanc.coordinator.policy.drafting import Drafter, Drafts
 from enbanc.coordinator.policy.fairness import Fairness
 from enbanc.coordinator.policy.planner import window
 from enbanc.coordinator.trees import Editor
-from enbanc.coordinator.verify.answers import Answers
+from enbanc.coordinator.verify.answers import Answers, Filed
 from enbanc.coordinator.verify.ceilings import Ceilings
 from enbanc.coordinator.verify.events import Decided, Dispute, Evidence, Halted, Reason, Step
 from enbanc.coordinator.verify.latecomers import Latecomers
@@ -141,9 +141,14 @@ class Engine:
         self._dispatch.keep_to(span)
 
     def owed(self, slots: I64) -> Flags:
-        """For each of those slots and each firm, whether the next token awaits its answer."""
-        states = self._editor.cells["state"][self._editor.forest.slots["root"][slots]]
-        return np.asarray((states < LISTED) | self._away)
+        """For each of those slots and each firm, whether the next token awaits its answer.
+
+        A firm that owes only a probe or a follow-up counts once no other's first list is missing.
+        """
+        cells = self._editor.cells[self._editor.forest.slots["root"][slots]]
+        owing = cells["state"] < LISTED
+        missing = owing & (cells["guided"] == 0)
+        return np.asarray(np.where(missing.any(axis=1)[:, None], missing, owing) | self._away)
 
     def owed_for(self, seconds: float, slots: I64 | None = None) -> Flags:
         """As `owed`, where the token was asked for at least so long before the last step. By default, all."""
@@ -290,23 +295,15 @@ class Engine:
     def receive(self, link: int, payload: bytes, now: float) -> bool:
         """Take in an answer. Returns whether it calls for a step; if not, the last `wake_at` still holds."""
         server, twins, source = self._dispatch.server(link)
-        if (taken := self._answers.take(server, payload, twins)) is None:
+        if (taken := self._answers.take(server, payload)) is None:
             return False
         self._drafts.hear(taken, self._policy.setting.shares[server.firm])
         self._policy.hear(source, taken, now)
         self.fairness.hear(taken)
-        self._dispatch.hear(link, taken, now)
-        self._unverified |= taken.decisive
-        self._policy.wanted |= bool(taken.referred)
+        self._dispatch.hear(link, taken.head, now)
         self._ceilings.note_answer(server.firm, twins, self._editor.serial)
-        for node in self._editor.forest.nodes[taken.failed] if len(taken.failed) else ():
-            failures = self._failures.setdefault(int(node["slot"]), {}).setdefault(int(node["digest"]), {})
-            failures.setdefault(server.firm, set()).add(server.server)
-            self._unverified = True
-        if len(taken.contradicted):
-            self._dispute(server, taken.contradicted)
-        if late := self._latecomers.disputes(server, taken):
-            self.disputes = late | self.disputes
+        for filed in self._answers.file(server, taken, twins):
+            self._heed(link, server, filed)
         if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
             return True
         return min(self._policy.send_at(now), self._drafts.report_at) < self._wake_at
@@ -346,6 +343,20 @@ class Engine:
     def _count_firms(self) -> None:
         self._away[:] = True
         self._away[[server.firm for server in self._dispatch.connected]] = False
+
+    def _heed(self, link: int, server: Server, filed: Filed) -> None:
+        self._unverified |= filed.decisive
+        if filed.referred:
+            self._dispatch.refer(link, filed.referred)
+            self._policy.wanted = True
+        for node in self._editor.forest.nodes[filed.failed] if len(filed.failed) else ():
+            failures = self._failures.setdefault(int(node["slot"]), {}).setdefault(int(node["digest"]), {})
+            failures.setdefault(server.firm, set()).add(server.server)
+            self._unverified = True
+        if len(filed.contradicted):
+            self._dispute(server, filed.contradicted)
+        if late := self._latecomers.disputes(server, filed):
+            self.disputes = late | self.disputes
 
     def _dispute(self, server: Server, nodes: I64) -> None:
         forest = self._editor.forest

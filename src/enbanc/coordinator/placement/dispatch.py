@@ -19,7 +19,6 @@ from enbanc.coordinator.placement.progress import Progress, Unread
 from enbanc.coordinator.placement.room import Room, is_limited
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
-from enbanc.coordinator.verify.answers import Taken
 from enbanc.coordinator.verify.servers import Server
 from enbanc.decoding.arrays import F32, F64, I64, U8, Records
 from enbanc.forest.scores import Head
@@ -217,19 +216,23 @@ class Dispatch:
         self._tags[slot] = tagged
         self._retagged.add(slot)
 
-    def hear(self, link: int, taken: Taken, now: float) -> None:
+    def hear(self, link: int, head: Head, now: float) -> None:
         held, self._heard = self._links[link], True
-        if taken.head.number == 1 and not taken.head.token_s:  # It has timed no passes yet.
+        if head.number == 1 and not head.token_s:  # It has timed no passes yet.
             self._homes.note_restart(held.server.firm, held.server.server)
-        held.source.lag.answered(taken.head, now)
-        held.source.serial, held.head, self._debts = taken.head.serial, taken.head, None
+        held.source.lag.answered(head, now)
+        held.source.serial, held.head, self._debts = head.serial, head, None
         held.silent_since = math.inf
         if held.heard_at is not None:
             held.heard_at = now
-        if taken.head.warm and taken.head.serial >= held.stalled_serial:
+        if head.warm and head.serial >= held.stalled_serial:
             self._note(held, Sign.WOKE)
         self._enter(held)
-        for slot in taken.referred:
+
+    def refer(self, link: int, slots: Iterable[int]) -> None:
+        """A twin that discloses more may be allowed to give what this server still owes for these."""
+        held = self._links[link]
+        for slot in slots:
             self._homes.refer(slot, held.server.firm, held.at_hand)
 
     def avoid(self, slot: int, firm: int, failed: Container[int]) -> Literal["best", "lesser", "none"]:

@@ -19,6 +19,8 @@ class Lag:
         """From sending a batch until its answer, and until the server has done all that it then had to do."""
         self.done = 0, -math.inf
         """The last batch after which it said that it had nothing left to do: its serial, and when it went."""
+        self._done_if_proven = self.done
+        """The same, counting an answer that still awaits its probe."""
         self._unanswered: deque[tuple[int, float]] = deque()
         """The same for each batch that it has yet to answer, oldest first."""
         self._answers_s, self._lags_s = (deque([0.0] * _ANSWERS, _ANSWERS) for _ in range(2))
@@ -33,11 +35,12 @@ class Lag:
             self._unanswered.append((serial, now))
 
     def answered(self, head: Head, now: float) -> None:
-        batch = None
+        batch, self.done = None, self._done_if_proven
         while self._unanswered and self._unanswered[0][0] <= head.serial:
             batch = self._unanswered.popleft()
         if batch:
             self._answers_s.append(now - batch[1])
             self._lags_s.append(now - batch[1] + head.backlog_s)
             self.answer_s, self.usual_s = sorted(self._answers_s)[_MIDDLE], sorted(self._lags_s)[_MIDDLE]
-            self.done = self.done if head.backlog_s else batch
+            self._done_if_proven = self.done if head.backlog_s else batch
+            self.done = self.done if head.unproven else self._done_if_proven

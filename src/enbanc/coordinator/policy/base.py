@@ -59,7 +59,7 @@ class Policy(ABC):
 
     @abstractmethod
     def hear(self, source: Source, taken: Taken, now: float) -> None:
-        """An answer has been checked and filed. `source.serial` is still that of the one before."""
+        """An answer has been checked. `source.serial` is still that of the one before."""
 
     @abstractmethod
     def send_at(self, now: float) -> float:

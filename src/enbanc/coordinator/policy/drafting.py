@@ -100,7 +100,7 @@ class Drafts:
         trees, scores = self._trees, taken.scores
         if len(scores.nodes):
             ends, entries, _ = scores.lists
-            answer = scores.nodes, ends, entries, taken.first, share, trees.firms
+            answer = scores.nodes, ends, entries.copy(), taken.first, share, trees.firms
             fold_answer(trees.nodes, trees.trunks, self._evidence, *answer, np.empty(len(entries), CREDIT))
             self._has_changed = True
 

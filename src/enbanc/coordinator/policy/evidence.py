@@ -131,7 +131,7 @@ def take_guesses(nodes: Nodes, trunks: Trunks, evidence: Evidence, tips: I64, li
 
 @inline_kernel
 def _penalise(nodes: Nodes, trunks: Trunks, node: int, entries: I64) -> None:
-    """Round a node's penalties into the entries. The table of answers has its own copy of them."""
+    """Round a node's penalties into the entries."""
     slot = nodes.slot[node]
     written = trunks.tokens[trunks.start[slot] + trunks.prompt[slot] : trunks.start[slot] + trunks.size[slot]]
     for at in range(len(entries)):
@@ -171,7 +171,7 @@ def fold_answer(
         if first[index]:
             _prefetch_candidates(evidence, scored[index])
             belief = belief_of(nodes, trunks, evidence, scored[index])
-            complete = nodes.heard[scored[index]] == firms
+            complete = nodes.guides[scored[index]] == firms
             belief["missing"], belief["stale"] = 0 if complete else max(belief["missing"] - share, 1e-6), 1
             belief["untold"] = 1
             slot = nodes.slot[scored[index]]

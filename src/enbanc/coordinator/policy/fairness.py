@@ -195,8 +195,8 @@ class Fairness:
         return self._reviewed_at + _REVIEW_S
 
     def hear(self, taken: Taken) -> None:
-        """Every firm is asked the same, so of as many answers as there are firms, one is charged."""
-        if next(self._answers) % self._trees.firms == 0:
+        """All firms are asked the same, so of as many answers with lists as firms, one is charged."""
+        if len(taken.first) and next(self._answers) % self._trees.firms == 0:
             scores = taken.scores
             _charge(self._trees.nodes, self._seats, scores.nodes, scores.lists.ends, taken.head.serial)
 

@@ -1,6 +1,10 @@
-"""The table of answers: one list for each node and firm. Nothing enters it unchecked."""
+"""The table of answers: one list for each node and firm. Nothing enters it unchecked.
 
-from collections.abc import Iterable
+An answer is checked as it comes, and guides drafts at once. It is filed only when its server has passed a
+later probe. Until then the firm still owes those lists, just as if they were on their way.
+"""
+
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -34,12 +38,19 @@ _NO_NODES = np.zeros(0, np.int64)
 
 
 class Taken(NamedTuple):
-    """An answer that has been checked and filed."""
+    """An answer that has been checked."""
 
     head: Head
     scores: Columns
     first: Flags
     """For each list, whether it is the firm's first for a live node."""
+
+
+class Filed(NamedTuple):
+    """An answer that has entered the table."""
+
+    head: Head
+    scores: Columns
     decisive: bool
     """Whether any of its nodes now has every firm's list, or a refusal."""
     contradicted: I64
@@ -87,6 +98,49 @@ def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, trees: Tre
     return fits and within(new, old, cell["cutoff"], key, heat, penalty)
 
 
+@inline_kernel
+def _is_stale(trees: Trees, number: int, serial: int) -> bool:
+    """Whether the node that an answer to that work meant is gone."""
+    return bool(trees.nodes[number]["size"] == 0 or trees.marks[number]["born"] > serial)
+
+
+@lean_kernel
+def _check(
+    trees: Trees,
+    scores: Columns,
+    serial: int,
+    firm: int,
+    caps: tuple[int, int],
+    size: int,
+    banned: I32,
+    first: Flags,
+) -> int:
+    """Returns the answer's fault, or else 0, and then its firm counts among its nodes' guides."""
+    if not well_formed(scores.lists, size, banned):
+        return 1
+    for index, number in enumerate(scores.nodes):
+        if not 0 <= number < len(trees.nodes):
+            return 2
+        # One firm's cells lie a row apart, so none is in the processor's cache.
+        prefetch(trees.cells, number * trees.cells.shape[1] + firm)
+        if _is_stale(trees, number, serial):
+            continue
+        node, slot = trees.nodes[number], trees.slots[trees.nodes[number]["slot"]]
+        if node["digest"] & DIGEST_MASK != scores.digests[index] or scores.levels[index] > node["level"]:
+            return 2
+        first[index] = scores.remarks[index]["outcome"] == SCORED
+        if first[index] and not _answers_the_question(
+            scores, index, slot, caps[slot["audit"]], size - len(banned)
+        ):
+            return 2
+    for index, number in enumerate(scores.nodes):
+        if first[index]:
+            cell = trees.cells[number, firm]
+            first[index], cell["guided"] = not cell["guided"], 1
+            trees.marks[number]["guides"] += first[index]
+    return 0
+
+
 @lean_kernel
 def _classify(
     trees: Trees,
@@ -94,42 +148,28 @@ def _classify(
     scores: Columns,
     serial: int,
     firm: int,
-    caps: tuple[int, int],
     outranked: tuple[bool, bool],
-    words: int,
     kinds: I64,
-) -> bool:
-    """Say what each list is to the table. False if any does not answer what its node asked."""
-    for index in range(len(kinds)):
-        # One firm's cells lie a row apart, so none is in the processor's cache.
+) -> None:
+    """Say what each list is to the table."""
+    for index, number in enumerate(scores.nodes):
         prefetch(trees.cells, scores.nodes[min(index + _AHEAD, len(kinds) - 1)] * trees.cells.shape[1] + firm)
-        number, level, outcome = scores.nodes[index], scores.levels[index], scores.remarks[index]["outcome"]
-        if not 0 <= number < len(trees.nodes):
-            return False
-        node, cell = trees.nodes[number], trees.cells[number, firm]
-        if node["size"] == 0 or trees.marks[number]["born"] > serial:
+        if _is_stale(trees, number, serial):
             kinds[index] = _STALE
             continue
-        slot = trees.slots[node["slot"]]
-        if node["digest"] & DIGEST_MASK != scores.digests[index] or level > node["level"]:
-            return False
-        final = level == node["level"] and not outranked[slot["audit"]]
+        node, cell, outcome = trees.nodes[number], trees.cells[number, firm], scores.remarks[index]["outcome"]
+        final = scores.levels[index] == node["level"] and not outranked[trees.slots[node["slot"]]["audit"]]
         if outcome != SCORED:
             kinds[index] = _DECLINED if not final else WITHHOLD if outcome == CAPPED else _FAILED_HERE
-        elif not _answers_the_question(scores, index, slot, caps[slot["audit"]], words):
-            return False
         elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, trees):
             kinds[index] = _CONTRADICTS
         else:
             kinds[index] = LIST if final or node["level"] == 1 else _INTERIM
-    return True
 
 
 @lean_kernel
-def _file(
-    trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int, first: Flags
-) -> bool:
-    """Make the transitions, and return `Taken.decisive`.
+def _file(trees: Trees, scores: Columns, kinds: I64, start: int, firm: int, server: int) -> bool:
+    """Make the transitions, and return `Filed.decisive`.
 
     A cell keeps the list that proves most: of the top level, then with the lowest cut-off, then the longest.
     Length alone would not do, since named tokens can make a capped server's list as long as a whole row.
@@ -150,8 +190,7 @@ def _file(
         offered = level, -scores.lists.cutoffs[index], count
         better = cell["count"] < 0 or offered > (cell["level"], -cell["cutoff"], cell["count"])
         if kind in (LIST, _INTERIM) and better:
-            first[index] = cell["count"] < 0
-            mark["heard"] += first[index]
+            mark["heard"] += cell["count"] < 0
             mark["news"], cell["level"], cell["server"] = 1, level, server
             cell["start"], cell["count"] = start + ends[index], count
             cell["cutoff"], cell["missing"] = scores.lists.cutoffs[index], scores.remarks[index]["missing"]
@@ -160,33 +199,27 @@ def _file(
 
 
 @lean_kernel
-def _take(
+def _enter(
     trees: Trees,
     entries: I64,
     start: int,
     scores: Columns,
     sender: tuple[int, int, int],
-    limits: tuple[tuple[int, int], tuple[bool, bool]],
-    size: int,
-    banned: I32,
+    outranked: tuple[bool, bool],
     kinds: I64,
-    first: Flags,
-) -> tuple[int, bool, int, int]:
-    """All the work on an answer's columns, in one call because each costs as much as a few dozen lists.
+) -> tuple[bool, int, int]:
+    """All the filing of an answer's columns, in one call because each costs as much as a few dozen lists.
 
-    Returns its fault or 0, `Taken.decisive`, and how many lists were stale and how many are amiss.
+    Returns `Filed.decisive`, and how many lists were stale and how many are amiss.
     """
-    (firm, server, serial), (caps, outranked), listed = sender, limits, scores.lists.entries
-    if not well_formed(scores.lists, size, banned):
-        return 1, False, 0, 0
-    if not _classify(trees, entries, scores, serial, firm, caps, outranked, size - len(banned), kinds):
-        return 2, False, 0, 0
+    (firm, server, serial), listed = sender, scores.lists.entries
+    _classify(trees, entries, scores, serial, firm, outranked, kinds)
     room, stale, amiss = entries[start:], 0, 0
     for at in range(len(listed)):
         room[at] = listed[at]
     for kind in kinds:
         stale, amiss = stale + (kind == _STALE), amiss + (kind in (_FAILED_HERE, _CONTRADICTS))
-    return 0, _file(trees, scores, kinds, start, firm, server, first), stale, amiss
+    return _file(trees, scores, kinds, start, firm, server), stale, amiss
 
 
 @kernel
@@ -218,49 +251,54 @@ class Answers:
         """Of every list. A cell says where its own lie."""
         self._end = 0
 
-    def take(self, server: Server, payload: bytes, servers: Iterable[Server]) -> Taken | None:
-        """File a server's answer, or none of it if any part is wrong.
+    def take(self, server: Server, payload: bytes) -> Taken | None:
+        """Check a server's answer, and change nothing if any part is wrong.
 
         Returns None if it is for a mirror that has been replaced.
         """
         head, scores = decode(payload)
-        editor, firm, kinds = self._editor, server.firm, np.empty(len(scores.nodes), np.int64)
         if head.mirror in server.former_mirrors:
             return None
-        if head.model != self._models[firm]:
+        if head.model != self._models[server.firm]:
             raise ProtocolError("the answer is from another model")
-        if (head.mirror, head.number) != (server.mirror, server.answers + 1) or head.serial >= editor.serial:
+        if (head.mirror, head.number) != (
+            server.mirror,
+            server.answers + 1,
+        ) or head.serial >= self._editor.serial:
             raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
-        total, first = len(scores.lists.entries), np.zeros(len(kinds), np.bool_)
+        first, limits = np.zeros(len(scores.nodes), np.bool_), (server.caps, self._size, self._banned)
+        if len(first) and (
+            fault := _check(self._editor.trees(), scores, head.serial, server.firm, *limits, first)
+        ):
+            raise ProtocolError(_FAULTS[fault])
+        server.answers = head.number
+        self._counters["lists"] += len(first)
+        self._counters["entries"] += len(scores.lists.entries)
+        return Taken(head, scores, first)
+
+    def file(self, server: Server, taken: Taken, servers: Iterable[Server]) -> Iterator[Filed]:
+        """File what `taken` vouches for: the server's answer before it, and itself unless it is unproven."""
+        earlier, server.unproven = server.unproven, taken[:2] if taken.head.unproven else None
+        if earlier:
+            yield self._file(server, *earlier, server.outranked(servers))
+        if len(taken.first) and not taken.head.unproven:
+            yield self._file(server, taken.head, taken.scores, server.outranked(servers))
+
+    def _file(self, server: Server, head: Head, scores: Columns, outranked: tuple[bool, bool]) -> Filed:
+        editor, total, kinds = self._editor, len(scores.lists.entries), np.empty(len(scores.nodes), np.int64)
         if self._end + total >= len(self.entries):
             self.entries, self._end = _compact(editor.forest.nodes, editor.cells, self.entries, total)
         start, self._end = self._end, self._end + total
-        sender, limits = (firm, server.server, head.serial), (server.caps, server.outranked(servers))
-        fault, decisive, stale, amiss = _take(
-            editor.trees(),
-            self.entries,
-            start,
-            scores,
-            sender,
-            limits,
-            self._size,
-            self._banned,
-            kinds,
-            first,
-        )
-        if fault:
-            raise ProtocolError(_FAULTS[fault])
-        server.answers = head.number
-        self._counters["lists"] += len(kinds)
-        self._counters["entries"] += total
+        sender = server.firm, server.server, head.serial
+        decisive, stale, amiss = _enter(editor.trees(), self.entries, start, scores, sender, outranked, kinds)
         self._counters["stale"] += stale
-        if not (amiss or any(limits[1])):
-            return Taken(head, scores, first, decisive, _NO_NODES, _NO_NODES, [])
+        if not (amiss or any(outranked)):
+            return Filed(head, scores, decisive, _NO_NODES, _NO_NODES, [])
         slots = editor.forest.nodes["slot"][scores.nodes]
-        referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(limits[1]) else []
+        referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(outranked) else []
         contradicted = scores.nodes[kinds == _CONTRADICTS]
         failed = scores.nodes[(kinds != _STALE) & (scores.remarks["outcome"] == MODEL_FAILED)]
-        return Taken(head, scores, first, decisive, contradicted, failed, list(set(referred)))
+        return Filed(head, scores, decisive, contradicted, failed, list(set(referred)))
 
     def fail(self, node: int, firm: int) -> None:
         """None of the firm's servers can score a node."""

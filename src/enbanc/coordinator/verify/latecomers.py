@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.trees import Editor
-from enbanc.coordinator.verify.answers import Taken
+from enbanc.coordinator.verify.answers import Filed
 from enbanc.coordinator.verify.events import Dispute, Evidence
 from enbanc.coordinator.verify.servers import Server
 from enbanc.decoding.arrays import I64, Records, token_array
@@ -124,9 +124,9 @@ class Latecomers:
         while runs and (runs[0].first < self._next - _POSITIONS or runs[0].decided_at < now - _KEPT_S):
             runs.popleft()
 
-    def disputes(self, server: Server, taken: Taken) -> dict[Dispute, Evidence]:
+    def disputes(self, server: Server, filed: Filed) -> dict[Dispute, Evidence]:
         oldest = max(self._runs[0].first, self._next - _POSITIONS) if self._runs else self._next
-        if not (number := _contradicted(self._kept, oldest, taken.scores, taken.head.serial, server.firm)):
+        if not (number := _contradicted(self._kept, oldest, filed.scores, filed.head.serial, server.firm)):
             return {}
         run = next(run for run in reversed(self._runs) if run.first <= number)
         rival = int(self._lists[number % _POSITIONS, server.firm]["server"])

@@ -14,13 +14,17 @@ from enbanc.lab.conditions import Firm
 from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
+from enbanc.models.probe import FULL, SHORT, Probe
 from enbanc.tuning import Tuning
 from enbanc.wire.twins import Beat
-from enbanc.worker.cache import Caches, run_chores
+from enbanc.worker.cache import Caches
+from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
 from enbanc.worker.twins.network import watcher_of
 from enbanc.worker.twins.port import Port
+
+_NOTHING_DISCLOSED = Disclosure(max_entries=0, audits=False)
 
 
 @dataclass(frozen=True)
@@ -158,7 +162,7 @@ class Server:
         tuning: Tuning,
         caches: Caches,
     ) -> None:
-        self.scorer = Scorer(max_entries=128, audits=False, caches=caches, tuning=tuning)
+        self.scorer = Scorer(max_entries=128, audits=False, caches=caches, tuning=tuning, probed=True)
         self.up, self.down = paths
         self.coordinators: list[Coordinator] = []
         self.twins: list[Server] = []
@@ -168,6 +172,8 @@ class Server:
         self._time, self._link, self._firm, self._costs = time, link, firm, costs
         self._random = random.Random(f"stalls {seed} {link}")
         self._passing, self._frozen_s, self._frozen_until = False, 0.0, 0.0
+        self._due: Probe | None = None
+        """As in `Watched`."""
         if firm.stalls_per_s:
             time.at(self._random.expovariate(firm.stalls_per_s), self._stall_by_time)
 
@@ -177,7 +183,7 @@ class Server:
         self.down.become(firm)
 
     def hear(self, feed: int, payload: bytes) -> None:
-        self.scorer.receive(feed, payload)
+        self.scorer.receive(feed, payload, self._time.now)
         self._begin()
 
     def _begin(self) -> None:
@@ -189,12 +195,16 @@ class Server:
             return
         for arrived in self._port.arrived(time.now):
             self.scorer.exchange.deliver(*arrived)
-        if work := self.scorer.next_pass(time.now):
+        work = self.scorer.next_pass(time.now)
+        chores = self.scorer.caches.take_chores() if self.twins and not work else []
+        if not work and (chores or self._due):
+            work = Pass(_NOTHING_DISCLOSED, chores)
+        if work:
             self._beat()
             self._passing = True
-            time.at(time.now + self._charge(work), self._end, work, self._frozen_s, True)
+            lasts_s, passes = self._charge(work)
+            time.at(time.now + lasts_s, self._end, work, self._frozen_s, passes)
         elif self.twins:
-            run_chores(self.scorer.caches.take_chores())
             if self.scorer.exchange.has_news(time.now):
                 self._beat()
             if self._port.is_busy:
@@ -231,12 +241,18 @@ class Server:
             for coordinator in self.coordinators:
                 self.up.send(self._costs.frame_bytes, coordinator.hear_alarm, self._link, number)
 
-    def _charge(self, work: Pass) -> float:
-        """Add a pass to the totals, and return how long it lasts."""
-        firm = self._firm
+    def _charge(self, work: Pass) -> tuple[float, int]:
+        """Add a pass to the totals. Returns how long it lasts, and how many `Pacer` would charge."""
+        firm, probe = self._firm, self._due
+        passes = 1 + (work.read > 0 and not work.scored)
+        if work.scored:
+            self._due = FULL if work.afterwards else SHORT
+        elif work.read or work.chores or work.afterwards or probe:
+            probe, self._due = FULL if work.afterwards or probe is FULL else SHORT, None
+            self.totals["probes"] += 1
         token_s, pairs_s = firm.position_us / 1e6, work.pairs * firm.pair_ns / 1e9
         parts = {
-            "fixed_s": firm.pass_ms / 1e3,
+            "fixed_s": passes * firm.pass_ms / 1e3 + (probe.tokens if probe else 0) * token_s,
             "scored_s": work.scored * token_s + pairs_s * work.writes,
             "read_s": work.read * token_s + pairs_s * (not work.writes),
             "context_s": work.context * firm.context_ns / 1e9,
@@ -245,19 +261,21 @@ class Server:
         parts["overrun_s"] = max(
             self._costs.passing + work.scored * self._costs.scored - sum(parts.values()), 0
         )
-        for name, amount in {**parts, "passes": 1, "scored": work.scored, "read": work.read}.items():
+        for name, amount in {**parts, "passes": passes, "scored": work.scored, "read": work.read}.items():
             self.totals[name] += amount
-        return sum(parts.values())
+        return sum(parts.values()), passes
 
-    def _end(self, work: Pass, frozen_s: float, may_stall: bool) -> None:
-        if may_stall and self._random.random() < self._firm.stall_rate:
-            self._freeze(self._costs.hop)
+    def _end(self, work: Pass, frozen_s: float, may_stall: int) -> None:
+        for _ in range(may_stall):
+            if self._random.random() < self._firm.stall_rate:
+                self._freeze(self._costs.hop)
         if self._frozen_s > frozen_s:
-            self._time.at(self._time.now + self._frozen_s - frozen_s, self._end, work, self._frozen_s, False)
+            self._time.at(self._time.now + self._frozen_s - frozen_s, self._end, work, self._frozen_s, 0)
             return
         for answer in work.run():
             size = self._costs.frame_bytes + answer.lists * self._costs.list_bytes
             self.up.send(size, self.coordinators[answer.feed].hear, self._link, answer.payload)
+        self.scorer.exchange.end_packing(proven=not self._due)
         self._time.at(self._time.now + self._costs.between_passes, self._rest)
 
     def _rest(self) -> None:

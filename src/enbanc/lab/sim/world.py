@@ -187,6 +187,7 @@ class World:
         totals = defaultdict[str, float](
             float, link_up=sum(link.carried for link in {s.up for s in self.servers})
         )
+        totals["link_down"] = sum(link.carried for link in {s.down for s in self.servers})
         totals["prompt_tokens"] = self._prompt_tokens
         for server in self.servers:
             for name, amount in server.totals.items():

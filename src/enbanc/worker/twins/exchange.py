@@ -58,10 +58,17 @@ class _Twin:
     """What each parcel that has yet to go has spent of the window."""
     packed: deque[Parcel] = field(default_factory=deque)
     """The model's thread adds to it. This, `wants` and `taken` go with the next beat."""
+    fresh: int = 0
+    unproven: int = 0
+    """How many of the last of those were packed by the work under way, and how many still await a probe."""
+
+    @property
+    def ready(self) -> int:
+        return len(self.packed) - self.unproven
 
     def has_news(self, now: float) -> bool:
         owed = self.taken and (self.freed >= _PRESSING or now - self.taken[0] > _ACKNOWLEDGE_S)
-        return bool(self.wants or self.packed or owed)
+        return bool(self.wants or self.ready or owed)
 
 
 class Exchange:
@@ -69,7 +76,7 @@ class Exchange:
         self.taken = 0
         """The tokens whose states it has got."""
         self.givers: set[str] = set()
-        """The models that have packed a parcel since they last passed all their probes. For their thread."""
+        """The models that have packed a parcel in the work under way. For their thread."""
         self.doubts: frozenset[Doubt] = frozenset()
         self._stamp = 0
         """Of those. A parcel is taken only if it has the same."""
@@ -185,6 +192,12 @@ class Exchange:
                         break
         return chores
 
+    def end_packing(self, *, proven: bool) -> None:
+        """On the models' thread, after each piece of work. Its parcels wait for the next, unless `proven`."""
+        self.givers.clear()
+        for twin in list(self._twins.values()):
+            twin.unproven, twin.fresh = 0 if proven else twin.fresh, 0
+
     def beats(
         self, now: float, next_s: float, watcher: int, *, parcels: bool = True
     ) -> Iterator[tuple[int, Beat]]:
@@ -195,7 +208,7 @@ class Exchange:
         for number, twin in self._twins.items():
             if number != watcher and not (parcels and twin.has_news(now)):
                 continue
-            packed = [twin.packed.popleft() for _ in range(len(twin.packed) * parcels)]
+            packed = [twin.packed.popleft() for _ in range(twin.ready * parcels)]
             for _ in packed:
                 twin.window.mark(now, twin.unsent.popleft())
             waited = [min(max(now - arrived_at, 0), 3600) for arrived_at in twin.taken]
@@ -224,18 +237,19 @@ class Exchange:
                 b"",
                 stamp=self._stamp,
             )
-            chores.append(partial(self._pack, mirror.model, part, parcel, twin.packed))
+            chores.append(partial(self._pack, mirror.model, part, parcel, twin))
             twin.unsent.append(size * units)
             more = more or not room[number]
         return more
 
-    def _pack(self, model: Model, part: Stretches, parcel: Parcel, packed: deque[Parcel]) -> None:
+    def _pack(self, model: Model, part: Stretches, parcel: Parcel, twin: _Twin) -> None:
         """Each mark of the window needs its parcel. One left empty makes the twin read the texts instead."""
         self.givers.add(model.fingerprint)
         try:
             fill(parcel, model.export(part))
         finally:
-            packed.append(parcel)
+            twin.packed.append(parcel)
+            twin.fresh += 1
 
     def _ask(self, number: int, model: str, feed: int, wants: Records) -> None:
         self._twins[number].wants.append(Wants(model, feed, wants.tobytes()))
