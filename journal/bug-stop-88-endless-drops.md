@@ -10,4 +10,4 @@
 
 **Cost.** After a twin's second spell its texts are read twice for two minutes, then four, until the shunning server restarts.
 
-**Limit.** A model that read the change saw that the count of spells lasts as long as the process, so a tenth spell shuns a mended twin for hours. Its texts are then read twice. That was not run.
+**Limit.** A model that read the change saw that the count of spells lasts as long as the process, so a tenth spell shuns a mended twin for hours. Its texts are then read twice. That was not run. It was later [run and mended](lasting-disputes.md).

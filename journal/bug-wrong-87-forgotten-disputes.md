@@ -10,4 +10,4 @@
 
 **Cost.** One more read when a coordinator starts.
 
-**Limits.** After such a restore, a twin that returns before any server that was present hears nothing until then. The restore also ends the dispute itself, so a faulty process that still runs is seated until it is caught again.
+**Limits.** After such a restore, a twin that returns before any server that was present hears nothing until then. The restore also ends the dispute itself, so a faulty process that still runs is seated until it is caught again. That was [mended later](lasting-disputes.md).
