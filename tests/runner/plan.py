@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from tests.runner.times import Cost
 
-_SLACK = 1.3
+_SLACK = 1.2
 """Nodes take a second or two of silence for a fault, so heavy tests leave room for each other's bursts."""
 _FEWEST_CORES = 0.5
 _TIMED_CORES = 8
