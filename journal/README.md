@@ -125,6 +125,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | The limit |
 | [stopped-revisions](stopped-revisions.md) | A revision that broke off changes nothing | Yes |
 | [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
+| [possible-verbs](possible-verbs.md) | A word that may be a verb or part of a name is hidden, named, and released alone | Yes |
 | [escapes](escapes.md) | A text is searched after each layer of escapes, and without each kind | Yes |
 | [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
 | [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Yes. It replaces the clocks and copies of many `bug-leak` entries |

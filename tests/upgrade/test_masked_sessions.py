@@ -62,7 +62,7 @@ def test_old_masked_sessions_and_matters_open_whole(tmp_path: Path) -> None:
         for view in (twin, other):
             now = finished(view["id"])
             assert {name: now[name] for name in view} == view | {
-                "masking": view["masking"] | {"unmatched": [], "rule": 1}
+                "masking": view["masking"] | {"unmatched": [], "rule": 1, "possible_verbs": []}
             }
         assert finished(running)["text"] == twin["text"]
         later = "The Cook has $900 for quillon's herons"

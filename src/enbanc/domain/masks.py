@@ -95,7 +95,8 @@ class Mask(msgspec.Struct, frozen=True, omit_defaults=True):
 class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     """The `prompt` and `messages` that the firms get, the `masks` that undo them, and the user's `terms`.
 
-    `unmatched` has the terms that this request asked to hide, and that hid nothing.
+    `unmatched` has the terms that this request asked to hide, and that hid nothing. `possible_verbs` has the
+    words that were hidden with the name after them, and may be no part of it. Each can be released alone.
     """
 
     prompt: str
@@ -104,6 +105,7 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     terms: Terms
     unmatched: tuple[str, ...] = ()
     rule: Literal[1, 2] = 1
+    possible_verbs: tuple[str, ...] = ()
 
     def reveal(self, text: str, before: str = "", after: str = "") -> str:
         """`text`, between `before` and `after`. A placeholder that the models made up stays as it is."""

@@ -62,10 +62,10 @@ async def test_a_contract_is_searched_once_for_each_user_until_she_deletes(
     sent = (await rig.user.get(f"/v1/sessions/{draft}"))["masking"]["prompt"].removesuffix("Add a cap.")
     assert "Quillon" not in sent and "any cook" in sent
     searches.clear()
-    words = "Let QUILLON WIDGETS LIMITED, or Party 1, end it."
+    words = "Now let QUILLON WIDGETS LIMITED, or Party 1, end it."
     for fields in {}, {"matter": "m"}, {"mask_like": draft}:
         text = await preview(rig.user, CONTRACT + words, **fields)
-        assert text == sent + "Let [PARTY 1], or [Name 1], end it."
+        assert text == sent + "Now let [PARTY 1], or [Name 1], end it."
     edited = CLAUSE.format(40).replace("safe from", "safe from Mr Okonkwo and")
     assert "Okonkwo" not in await preview(rig.user, CONTRACT.replace(CLAUSE.format(40), edited) + words)
     assert searches == [words, edited]

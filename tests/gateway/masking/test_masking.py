@@ -201,10 +201,10 @@ async def test_blanks_do_not_defeat_detection_and_neighbours_stay_apart(rig: Rig
     for text, expected in {
         "EUR\xa0125,000 or EUR\n7,000 at 14\xa0Harbour\nStreet": "[Amount 1] or [Amount 2] at [Address 1]",
         "Quillon Ltd has quillon_notes for quillon": "[Party 1] has [Party 1-2]_notes for [Party 1-2]",
-        "Pay Ida Marlowe US$900 now": "Pay [Person 1] [Amount 1] now",
+        "Now pay Ida Marlowe US$900 now": "Now pay [Person 1] [Amount 1] now",
     }.items():
         assert await preview(rig.user, text) == expected
-    text = "Pay Ida Marlowe now"
+    text = "Now pay Ida Marlowe"
     assert await preview(rig.user, text, mask={"release": ["Ida Marlowe"]}) == text
 
 

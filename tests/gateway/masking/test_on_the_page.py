@@ -37,9 +37,24 @@ async def test_an_instruction_keeps_its_verb_and_subject_but_no_figure(page: Pag
     await expect(page.locator("#outgoing")).to_contain_text(right)
 
 
+async def test_she_is_told_of_a_hidden_verb_and_releases_it_alone(page: Page, rig: Rig) -> None:  # noqa: F811
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("Opening words").fill(
+        "Quillon Widgets Ltd supplies. Ban Quillon from subcontracting"
+    )
+    await expect(page.locator("#masking-problem")).to_contain_text("the first word of a name: “Ban”")
+    await expect(page.locator("#outgoing")).not_to_contain_text("Ban")
+    await page.locator("#masks button", has_text="may be a verb").click()
+    await expect(page.locator("#masking-problem")).to_be_hidden()
+    new = await rig.store.sessions.get(await press(page, "Start drafting"))
+    assert new.masking.prompt == "[Party 1] supplies. Ban [Party 1-2] from subcontracting"
+
+
 async def test_a_chip_with_a_verb_in_it_releases_only_the_verb(page: Page, rig: Rig) -> None:  # noqa: F811
     await sign_in(page, rig.url, rig.user.key)
-    text = "Ban Quillon from subcontracting. The supplier is Quillon Widgets Ltd. Audit Quillon once a year"
+    text = (
+        "Ban Quillon from subcontracting. The supplier is Quillon Widgets Ltd. It audits Quillon once a year"
+    )
     await page.get_by_label("Opening words").fill(text)
     await page.locator("#masks button", has_text="Ban Quillon").click()
     await expect(page.locator("#outgoing")).to_contain_text("Ban ")

@@ -1,5 +1,6 @@
-"""An instruction keeps its own words beside a party's name. With the real model."""
+"""A first word that may be a verb or part of a name is hidden, and she is told. With the real model."""
 
+import re
 from typing import Any
 
 import pytest
@@ -14,23 +15,49 @@ async def sent(rig: Rig, prompt: str, **fields: Any) -> str:
     return (await rig.user.call("POST", "/v1/masks", json={"prompt": prompt, **fields}))["prompt"]
 
 
-async def test_a_party_that_is_named_already_takes_no_verb_with_it(rig: Rig) -> None:
-    for text in (
-        "Draft Marlowe's payment obligations.",
-        "Ban Quillon from subcontracting",
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Cap Marlowe's payment obligations.",
+        "Ban Quillon from subcontracting, and ban Quillon from assigning",
         "Price Quillon's services by the hour",
-        "Audit Marlowe Foods once a year",
-        "Fund Quillon until completion",
-        "Debit Marlowe for each late delivery",
-    ):
-        right = text.replace("Quillon", "[Party 1-2]").replace(" Foods", "").replace("Marlowe", "[Party 2-2]")
-        assert (await sent(rig, DEED + text)).endswith(f"\n\n{right}")
+        "(a) Audit Marlowe Foods once a year",
+        "Novate Quillon's rights",
+        "Grant Quillon Widgets Ltd a licence",
+        "Ensure Quillon Widgets Ltd pays on time",
+    ],
+)
+async def test_a_hidden_verb_is_named_and_can_be_released_alone(rig: Rig, text: str) -> None:
+    verb = text.removeprefix("(a) ").split()[0]
+    first = await rig.user.call("POST", "/v1/masks", json={"prompt": DEED + text})
+    assert verb not in first["prompt"] and first["possible_verbs"][0] == verb
+    then = await rig.user.call("POST", "/v1/masks", json={"prompt": DEED + text, "mask": {"release": [verb]}})
+    right = re.sub("Quillon( Widgets Ltd)?", "1", re.sub("Marlowe( Foods)?", "2", text))
+    assert re.sub(r"\[Party (\d)(-\d)?\]", r"\1", then["prompt"]).endswith(f"\n\n{right}")
+    assert then["possible_verbs"] == []
 
 
-async def test_nor_does_one_that_its_matter_or_parent_names(rig: Rig) -> None:
+async def test_a_session_names_its_hidden_verb_and_its_matter_keeps_the_release(rig: Rig) -> None:
     await sent(rig, ".")
-    for place in {"parent": await rig.user.create(DEED, matter="Sale", mask=True)}, {"matter": "Sale"}:
-        assert (await sent(rig, "Ban Quillon from subcontracting", **place)).startswith("Ban [Party 1")
+    session = await rig.user.create(
+        text := DEED + "Ban Quillon from subcontracting", matter="Sale", mask=True
+    )
+    assert (await rig.user.get(f"/v1/sessions/{session}"))["masking"]["possible_verbs"] == ["Ban"]
+    await rig.user.create(text, matter="Sale", mask={"release": ["Ban"]})
+    for place in {"matter": "Sale"}, {"matter": "Sale", "parent": session}:
+        assert re.fullmatch(r"Ban \[P[^]]+\] from it", await sent(rig, "Ban Quillon from it", **place))
+
+
+async def test_a_released_verb_stays_in_a_name_that_she_hid_or_that_is_surely_one(rig: Rig) -> None:
+    mask = {"hide": ["Spark Quillon"], "release": ["Spark"]}
+    assert "Spark" not in await sent(rig, "Spark Quillon to pay the rent", mask=mask)
+    text = "Target Freight Ltd delivers. The Buyer pays Target Freight Ltd."
+    assert (await rig.user.call("POST", "/v1/masks", json={"prompt": text}))["possible_verbs"] == []
+    assert "Target" not in await sent(rig, text, mask={"release": ["Target"]})
+
+
+async def test_the_name_after_a_hidden_verb_is_hidden_elsewhere_too(rig: Rig) -> None:
+    assert "zentara" not in await sent(rig, "Pay Zentara Marine Ltd within a week, as in zentara_terms.pdf")
 
 
 async def test_a_namesake_is_still_hidden_whole(rig: Rig) -> None:
@@ -70,7 +97,7 @@ async def test_another_company_keeps_a_first_word_that_is_also_a_verb(rig: Rig) 
 async def test_a_statement_is_no_instruction_whatever_stands_before_its_verb(rig: Rig) -> None:
     rests = " further agrees to pay", " today announced a loss", "'s board met", " and its lenders agree"
     for rest in *rests, " in turn agrees to pay", " as Tenant pays the rent":
-        for word in "Spark", "Drive", "Thrive", *["Engage"] * (rest in rests):
+        for word in "Spark", "Drive", "Thrive", "Engage":
             assert word not in await sent(rig, f"Quillon Ltd is the parent. {word} Quillon{rest}.")
 
 
@@ -89,16 +116,13 @@ async def test_a_statements_verb_may_be_anywhere(rig: Rig, rest: str) -> None:
     assert "Spark" not in await sent(rig, f"Quillon Ltd is the parent. Spark Quillon{rest}.")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-74: it is still taken for a verb")
-async def test_a_statements_first_word_is_hidden_though_it_is_mostly_a_verb(rig: Rig) -> None:
-    assert "Engage" not in await sent(
-        rig, "Quillon Ltd is the parent. Engage Quillon as Tenant pays the rent."
-    )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-54: nothing tells it from an instruction")
-async def test_a_name_that_reads_just_as_an_instruction_is_hidden_whole(rig: Rig) -> None:
-    assert "Spark" not in await sent(rig, DEED + "Spark Quillon to pay the rent")
+@pytest.mark.parametrize("name", ["Quillon", "Quillon Robotics Ltd"])
+async def test_a_name_that_opens_with_a_verb_is_hidden_whole(rig: Rig, name: str) -> None:
+    rests = " to pay the rent", " as Tenant pays the rent", " and its lenders agree"
+    statements = ", the Tenant, shall pay", " shall pay", " under clause 4.2 shall pay"
+    for word in "Spark", "Engage", "Shield", "Record", "Enable", "Extend", "Ensure", "Give":
+        for rest in statements + rests * (word != "Give"):
+            assert word not in await sent(rig, f"Quillon Robotics Ltd is the parent. {word} {name}{rest}.")
 
 
 async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 import time
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence, Sized
+from collections.abc import Callable, Hashable, Iterable, Sequence, Sized
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -14,11 +14,10 @@ from enbanc.gateway.masking.cache import Cache
 from enbanc.gateway.masking.searchers import Asker, Searchers
 from enbanc.masking.detect import recogniser
 from enbanc.masking.detect.excerpts import Readings
-from enbanc.masking.detect.finding import REST, candidate_keys, find
+from enbanc.masking.detect.finding import candidate_keys, find
 from enbanc.masking.detect.passages import passages
 from enbanc.masking.detect.reading import Found
 from enbanc.masking.match.links import links
-from enbanc.masking.match.parties import Named
 from enbanc.masking.match.words import Ordinary
 
 _Given = TypeVar("_Given")
@@ -45,12 +44,10 @@ class Detector:
         text: str,
         public: int = 0,
         searched: Callable[[int], None] = lambda _: None,
-        earlier: Mapping[str, str] = {},
     ) -> dict[str, str]:
         """The kind of each term that is found past the first `public` characters. Those are only context.
 
-        `searched` is told of each further number of characters that are done. `earlier` has the terms
-        that were found before this text.
+        `searched` is told of each further number of characters that are done.
         """
         model = await self._model()
         cut, asker = await asyncio.to_thread(_digested, text, public), Asker(user, len(text) - public > _LONG)
@@ -66,7 +63,7 @@ class Detector:
             for start, end, kind in own
             if offset + end > public
         )
-        terms, named = await asyncio.to_thread(_terms, text, spans, Named(model.is_ordinary, earlier.items()))
+        terms, named = await asyncio.to_thread(_terms, text, spans)
         for start, end in await asyncio.to_thread(list, links(text, model.is_ordinary, named)):
             if end > public:
                 terms.setdefault(text[start:end], "Website")
@@ -139,17 +136,12 @@ class Detector:
             raise ApiError(503, "masking_unavailable", message, "mask", retry_after=_RETRY_S) from None
 
 
-def _terms(text: str, spans: Iterable[Found], parties: Named) -> tuple[dict[str, str], dict[int, int]]:
+def _terms(text: str, spans: Iterable[Found]) -> tuple[dict[str, str], dict[int, int]]:
     """Each term's kind, and where those that are no websites start and end."""
-    terms, places, replaced = dict[str, str](), dict[int, int](), False
-    for start, end, found_as in spans:
-        term = text[start:end]
-        kind = None if replaced else parties.kind_of(term) if found_as == REST else found_as
-        replaced = found_as == REST and kind is not None
-        if kind and term not in terms:
-            terms[term] = kind
-            parties.add(term, kind)
-        if kind and kind != "Website":
+    terms, places = dict[str, str](), dict[int, int]()
+    for start, end, kind in spans:
+        terms.setdefault(text[start:end], kind)
+        if kind != "Website":
             places[start] = end
     return terms, places
 

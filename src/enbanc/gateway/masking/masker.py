@@ -87,10 +87,6 @@ class Context:
     def names_in(self, scopes: Iterable[str]) -> dict[str, str]:
         return {term: kind for name in scopes for term, kind in self.scope(name).detected.items()}
 
-    def known(self) -> dict[str, str]:
-        """The terms that are hidden in its next prompt whatever that has."""
-        return self.detected | self.sources.found | self.names_in([*self.further, self.own])
-
     def change(self, choices: list[Choice] | None = None, detected: Mapping[str, str] = {}) -> Change:
         """What its sessions refer to, and do to its own scope."""
         is_stored = is_matter(self.own) or self.own in self.sources.scopes or self.scope(self.own).revision
@@ -183,7 +179,7 @@ class Masker:
             context.kin_guard = no_later_choice(context.user, sorted(sources.origins), latest)
 
     async def detect(
-        self, new: NewSession, request: SessionRequest, progress: Progress, known: Mapping[str, str] = {}
+        self, new: NewSession, request: SessionRequest, progress: Progress
     ) -> tuple[dict[str, str], list[int]]:
         """The terms in its texts, and how many characters at the start of each are published."""
         if not isinstance(request.prompt, str):
@@ -193,9 +189,9 @@ class Masker:
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
         progress.searched, progress.length = public, len(first) + sum(map(len, others))
-        found = await self.detector.terms(new.user, first, public, progress.add, known)
+        found = await self.detector.terms(new.user, first, public, progress.add)
         for part in others:
-            more = await self.detector.terms(new.user, part, 0, progress.add, {**found, **known})
+            more = await self.detector.terms(new.user, part, 0, progress.add)
             for term, kind in more.items():
                 found.setdefault(term, kind)
         return found, [*[0] * at, public]
@@ -250,7 +246,9 @@ class Masker:
             error.masks = hidden.masks
             raise
         unmatched = tuple(term for term in context.asked.hide if term.strip() not in hidden.matched)
-        masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE)
+        masking = Masking(
+            sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE, hidden.possible_verbs
+        )
         # What this text does not repeat, a continuation of it may.
         shown = {mask.text for mask in hidden.masks}
         absent = tuple(each for each in sources.found.items() if each[0] not in shown)

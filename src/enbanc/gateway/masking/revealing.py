@@ -19,7 +19,7 @@ def for_streaming(session: Session) -> Session:
     """Without the terms, which only its continuations need."""
     if not (masking := session.masking):
         return session
-    light = replace(_shared(masking), prompt=masking.abridged_prompt())
+    light = replace(_shared(masking), prompt=masking.abridged_prompt(), possible_verbs=masking.possible_verbs)
     return replace(session, masking=light, absent_names=())
 
 

@@ -121,7 +121,7 @@ class Drafts:
 
         masking = context if context and context.masked else None
         new = await advising(tokenize(request, masking is not None))
-        detected = masking and await self.masker.detect(new, request, masking.progress, masking.known())
+        detected = masking and await self.masker.detect(new, request, masking.progress)
         if masking and detected:
             masking.detected = detected[0] | masking.detected
             if masking.asked.hide and not (new.matter or masking.sources.sessions):

@@ -28,6 +28,7 @@ _WORD = re.compile(r"[^\W_]+")
 _SAYS_NOTHING = HONORIFICS | {"the"}
 _PLACEHOLDER = re.compile(r"(\[[^][]*\])")
 _FILLINGS = 30
+_RELEASED = "intact, with verbs released"
 _Mentions = dict[tuple[int, int], dict[str, str]]
 """Each one's span, by its start and end."""
 
@@ -56,13 +57,16 @@ async def score(
     for passage in passages:
         text = passage["text"]
         found = ShortForms(ordinary).added_to((await detector.terms("", after + text)).items())
-        [masked], masks, *_ = hide([text], found, Terms(), Source(), ordinary)
+        [masked], masks, *_, verbs = hide([text], found, Terms(), Source(), ordinary)
         covers = _covers(masked, masks)
         mentions = _mentions(text, passage["spans"])
         if any("party" in span for span in passage["spans"]):
             intact = _is_intact(text, mentions, covers, masked)
             total["intact"] += 1
             hidden["intact"] += intact
+            [freed], fewer, *_ = hide([text], found, Terms((), verbs), Source(), ordinary)
+            total[_RELEASED] += 1
+            hidden[_RELEASED] += intact or _is_intact(text, mentions, _covers(freed, fewer), freed)
             if show and not intact:
                 print(f"{'changed':10} {text!r}\n{'to':10} {masked!r}")
         for what, words, is_hidden in _counted(text, mentions, covers):

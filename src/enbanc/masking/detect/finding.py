@@ -13,9 +13,6 @@ from enbanc.masking.detect.patterns import DETAILS, EMAIL
 from enbanc.masking.detect.reading import Found, Reading, readings, tokens_of
 from enbanc.masking.detect.recogniser import Recogniser
 
-REST = "Rest"
-"""As a kind: the next name without its first word. It takes that name's place if it is a known party."""
-
 _ENDNOTE_MARK = re.compile(r"[ⁱᵛˣ]{1,8}(?!\w)")
 """As Word numbers them. It is no part of the name before it."""
 _MOST_GROWTH = 4
@@ -46,9 +43,9 @@ def _found(view: View, reading: Reading) -> list[Found]:
     found += reading.take(list(addresses(reading, (name.found for name in names(reading) if name.sure))))
     found += reading.take(numbers(reading))
     for name in names(reading):
-        if rest := after_a_verb(reading, name):
-            found.append((rest, name.found[1], REST))
         found.append(name.found)
+        if rest := after_a_verb(reading, name):
+            found.append((rest, *name.found[1:]))
     return [(*view.original(start, end), kind) for start, end, kind in found]
 
 

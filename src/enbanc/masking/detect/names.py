@@ -10,18 +10,18 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from enbanc.masking.detect.excerpts import is_abstract
-from enbanc.masking.detect.reading import Found, Reading, Word, is_common
+from enbanc.masking.detect.reading import WORD, Found, Reading, Word, is_common
 from enbanc.masking.detect.recogniser import UNREAD
 from enbanc.masking.detect.runs import FORMS, PARTICLE, Run, runs
 from enbanc.masking.detect.sentences import (
-    DRAFTING,
+    INSTRUCTING,
     ends_a_phrase,
     has_a_verb_next,
     is_bare_command,
     is_command,
     keeps_its_stop,
-    may_be_command,
     opens_a_sentence,
+    possible_verb,
 )
 from enbanc.masking.match.words import (
     BODIES,
@@ -90,7 +90,7 @@ _FIRMS = listed(
     """
 )
 """Last words that make a firm's name of common words, as in Settlement Partners."""
-_NO_NAME = GRAMMAR | DRAFTING | ROLES
+_NO_NAME = GRAMMAR | INSTRUCTING | ROLES
 _NOT_BEFORE_A_NAME = DETERMINERS | {"its", "their", "other"}
 
 
@@ -125,14 +125,12 @@ def names(reading: Reading) -> Iterator[Name]:
 
 
 def after_a_verb(reading: Reading, name: Name) -> int | None:
-    """Where the rest of it starts, if its first word may be an instruction's verb."""
+    """Where the rest of it starts, if its first word may be a verb and that rest a name by itself."""
     start, end, _ = name.found
-    at = reading.index(start)
-    words = [word for word in reading.words[at : at + 2] if word.end <= end]
-    introduced = _PERSON_BEFORE.search(reading.before(start)) or _PARTY_AFTER.match(reading.flat, end)
-    if len(words) < 2 or words[0].start != start or words[1].gap != " " or introduced:
+    if not (verb := possible_verb(reading.text, start, end)):
         return None
-    return words[1].start if may_be_command(reading, words[0], end) else None
+    rest = WORD.findall(reading.text, verb[1], end)
+    return verb[1] if rest and rest[0][0].isupper() and (len(rest) > 1 or not is_common(rest[0])) else None
 
 
 def _in_lower_case(reading: Reading) -> Iterator[Name]:
@@ -161,11 +159,8 @@ def _words_before_name(reading: Reading, run: Run, end: int) -> int:
         adjoins = 0 < count < len(run) and run[count - 1].end + 1 == run[count].start
         return count if adjoins and run[count].gap == " " and not is_common(run[count].text) else 0
     is_name_left = len(rest) > 1 or not is_generic(rest[0].text)
-    if not (
-        is_name_left and first.text.istitle() and len(first.text) > 1 and opens_a_sentence(reading, first)
-    ):
-        return 0
-    return is_command(reading, first, end)
+    opens = first.text.istitle() and opens_a_sentence(reading.text, first.start)
+    return is_name_left and opens and is_command(reading, first, end)
 
 
 def _is_company(reading: Reading, run: Run) -> bool:
@@ -176,13 +171,17 @@ def _is_company(reading: Reading, run: Run) -> bool:
 
 
 def _trimmed(reading: Reading, run: Run) -> Run:
-    """Without the words at its ends that have a capital only because the sentence or the whole clause has."""
+    """Without the words at its ends that have a capital only because the sentence or the whole clause has.
+
+    A verb stays, since the model takes the first word of Engage Quillon for one, whichever it is.
+    """
     if reading.previous(run[0]) in HONORIFICS or _PERSON_BEFORE.search(reading.before(run[0].start)):
         return run
     named = [at for at, word in enumerate(run) if word.guess.chance >= _DOUBT or word.text.lower() in BODIES]
     if not named:
         return run
     opens = run[0].shouted or not re.search(r"[a-z,;] \Z", reading.before(run[0].start))
+    opens &= run[0].shouted or not possible_verb(reading.text, run[0].start, run[-1].end)
     first = named[0] if opens and all(reading.model.is_ordinary(word.text) for word in run[: named[0]]) else 0
     return run[first : named[-1] + 1 if _is_shouted_prose(reading, run) else None]
 

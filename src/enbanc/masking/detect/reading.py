@@ -61,10 +61,10 @@ class Reading:
     def before(self, at: int) -> str:
         return self.flat[max(0, at - _CONTEXT) : at]
 
-    def apart(self, phrase: str, before: tuple[str, ...] = (), after: tuple[str, ...] = ()) -> Guess:
-        """The model's surest guess on a phrase, between other words than the text has."""
-        words = [*before, *phrase.split(), *after]
-        return max(self.model.guess(words, [range(len(words))])[len(before) : len(words) - len(after)])
+    def apart(self, phrase: str) -> Guess:
+        """The model's surest guess on a phrase, with no other words around it."""
+        words = phrase.split()
+        return max(self.model.guess(words, [range(len(words))]))
 
     def previous(self, word: Word) -> str:
         """The word right before it, in lower case, if no more than a space or a title's stop parts them."""

@@ -1,7 +1,7 @@
 """Tells a sentence's own words from a name's, where the two touch.
 
 "Require Acme Ltd to pay" and "Target Freight Ltd to pay" have one shape, and the model is often sure that
-both open with a name. So a first word is part of the name unless there is evidence that it is a verb.
+both open with a name. So a first word that may be a verb is hidden with the name, and she is told.
 """
 
 import re
@@ -10,51 +10,56 @@ from enbanc.masking.detect.reading import Reading, Word
 from enbanc.masking.match.dictionary import is_base_verb, is_inflected
 from enbanc.masking.match.words import GRAMMAR, listed
 
-_OPENING = re.compile(r"(?:\A|[.;?!:)]\s|\n)[-*•\"\s]*\Z")
+_OPENING = re.compile(r"(?:\A|[.;?!:)]\s|\n)[-*•\u2013\u2014\"“\s]*\Z")
+_FIRST_WORD = re.compile(r"([A-Za-z]{2,20}(?:-[A-Za-z]{2,20})?)(?:\s+|\Z)")
+_MADE_VERB = re.compile(r"(?i)[a-z]{3,}(?:ate|i[sz]e|ify)|(?:re|de|un|sub|[a-z]+-)([a-z]{3,})")
+"""The shape of one that the dictionary may lack, such as novate or ring-fence."""
 _NEXT_SENTENCE = re.compile(r"[\"”’')]*+(?:\s*+\Z|\s++(?:[A-Z][a-z ]|\d++\.)|[^\S\n]*+\n\s*+[^a-z(])")
 _NEEDS_ITS_STOP = re.compile(r"(?i)(?:\b(?:inc|corp|co)|\.[a-z])\.\Z")
 _AUXILIARIES = listed(
     "are can cannot could did do does had has have hereby is may might must shall should was were will would"
 )
 _FINITE = _AUXILIARIES - {"do", "have"}
-_NAMED = 0.6
 _AFTER_A_NAME = re.compile(r"(?:'s?)? (?=[^(])(?:[^.\n]|\.(?! [A-Z])|(?<!\w{4})\.){0,300}")
 """The rest of its sentence, which a stop after a short word, as in St., does not end.
 
 A name that stands alone, or before a comma or bracket, has none.
 """
-_SURELY_A_NOUN = re.compile(r"(?:\b(?:an?|its|the|their)|'s?) [a-z]+")
-_AFTER_AN_OBJECT = re.compile(r" (?:against|for|from|into|until|within) ")
-_UNBOUND = listed("allow assume clarify confirm deny ensure give let say specify stipulate suppose")
-"""Verbs after which a name may have a verb of its own, or what looks like one: Give Acme Ltd rights."""
-DRAFTING = listed(
+_DRAFTING = listed(
     """
-    acknowledge add allow amend appoint ask assign authorise authorize bind cancel cite commit compel
-    compensate constrain declare define delete deny deprive describe designate discharge disclose dismiss
-    disqualify eliminate empower entitle exclude excuse exempt expand explain extend forbid forgive give
-    identify include increase indemnify inform insert instruct introduce invite keep leave let make mention
-    nominate notify obligate oblige omit penalise penalize permit persuade preclude prevent prohibit put
-    reassure recognise recognize redraft reduce refer refund reimburse reinstate relieve remind remove rename
-    repay replace request require restrain restrict retain revise revoke reword rewrite shorten soften
-    strengthen subordinate substitute summarise summarize suspend swap tell terminate tighten urge waive warn
-    widen
+    acknowledge add allow amend appoint ask assign authorise authorize bind cancel cite compel compensate
+    constrain declare delete deny deprive describe designate discharge disclose dismiss disqualify draft
+    eliminate entitle exclude excuse exempt explain forbid forgive give include indemnify instruct introduce
+    keep leave let limit make mention nominate notify obligate oblige omit penalise penalize permit persuade
+    preclude prevent prohibit put reassure recognise recognize redraft reduce reimburse reinstate relieve
+    remove rename replace require restrain restrict revise revoke reword rewrite shorten soften strengthen
+    subordinate substitute summarise summarize suspend tell terminate tighten urge waive warn widen
     """
 )
 """Verbs that open instructions, and hardly any name."""
-_OBJECT = r" (?:\d|(?:an?|any|more|no) (?!(?:\w+ )?(?:company|corporation)\b)|the [a-z])"
-_COMPLEMENTS = {
-    _OBJECT: listed("award bill charge grant guarantee invoice lend offer owe pay promise sell send spare"),
-    " to ": listed("enable get hold license"),
-    " as ": listed("join list name position record show treat use"),
-    " from [a-z]": listed("ban bar block drop free protect release shield stop strike"),
-    " (?:against|harmless|into|out of|within) ": listed("cut hold insure lock pay protect"),
-    r"'s? [^.;\n]{1,60} (?:at|to|on) ": listed("cap change limit lower move raise set tie transfer trigger"),
-}
-"""What must follow the name, for verbs that open names too."""
+_DRAFTING_OR_NAMING = listed(
+    "commit define empower expand extend identify increase inform insert invite refer refund remind repay "
+    "request retain swap"
+)
+"""Verbs that open instructions, and companies' names too."""
+INSTRUCTING = _DRAFTING | _DRAFTING_OR_NAMING
 
 
-def opens_a_sentence(reading: Reading, word: Word) -> bool:
-    return bool(_OPENING.search(reading.text[max(0, word.start - 12) : word.start]))
+def opens_a_sentence(text: str, start: int) -> bool:
+    return bool(_OPENING.search(text[max(0, start - 12) : start]))
+
+
+def possible_verb(text: str, start: int, end: int) -> tuple[str, int] | None:
+    """The first word of the name there and where its rest starts, unless that word is surely no verb.
+
+    A capital shows a name only in mid-sentence.
+    """
+    first = _FIRST_WORD.match(text, start, end)
+    if not first or not (first[1].islower() or opens_a_sentence(text, start)):
+        return None
+    made = _MADE_VERB.fullmatch(first[1])
+    is_verb = is_base_verb(first[1]) or (made and (not made[1] or is_base_verb(made[1])))
+    return (first[1], first.end()) if is_verb else None
 
 
 def ends_a_sentence(text: str, end: int) -> bool:
@@ -75,49 +80,15 @@ def ends_a_phrase(reading: Reading, last: Word) -> bool:
 
 def is_bare_command(reading: Reading, word: Word) -> bool:
     """Such as the first word of "Revise to say that"."""
-    is_verb = word.text.lower() in DRAFTING and not has_a_verb_next(reading, word.end)
-    return is_verb and opens_a_sentence(reading, word)
+    is_verb = word.text.lower() in INSTRUCTING and not has_a_verb_next(reading, word.end)
+    return is_verb and opens_a_sentence(reading.text, word.start)
 
 
 def is_command(reading: Reading, first: Word, end: int) -> bool:
     """Whether a sentence's first word is surely a verb, if a name follows it up to `end`."""
-    text, verb, name = reading.flat, first.text.lower(), reading.flat[first.end + 1 : end]
-    if verb in _UNBOUND:
-        return True
-    if has_a_verb_next(reading, end):
-        return False
-    if verb in DRAFTING:
-        return True
-    if " " not in name or not is_base_verb(verb):
-        return False
-    stands_alone = text.count(name) > text.count(f"{first.text} {name}")
-    after = text[end : end + 80]
-    return (stands_alone and _reads_as_a_command(reading, first, end)) or any(
-        verb in verbs and re.match(each, after) for each, verbs in _COMPLEMENTS.items()
-    )
-
-
-def may_be_command(reading: Reading, first: Word, end: int) -> bool:
-    """Whether a name's first word is a verb, should the rest prove to be a known party."""
-    if not (first.text.istitle() and opens_a_sentence(reading, first) and is_base_verb(first.text)):
-        return False
-    if not _reads_as_a_command(reading, first, end):
-        return False
-    chance, kind = reading.apart(first.text, ("Ask",), (".",))
-    return chance < _NAMED or (kind != "PER" and bool(_AFTER_AN_OBJECT.match(reading.text, end)))
-
-
-def _reads_as_a_command(reading: Reading, first: Word, end: int) -> bool:
-    """Beside a name the model takes any word for part of it. Apart from that, it tells Shell from Ban."""
     rest = _AFTER_A_NAME.match(reading.text, end)
-    if not rest or not _FINITE.isdisjoint(rest[0].split()):
-        return False
-    words = re.findall("[a-z]+", _SURELY_A_NOUN.sub("", rest[0].lower()))
-    if {"and", "or"}.intersection(words) or any(map(_is_finite, words)):
-        return False
-    if any(is_base_verb(word) for word in words[:1] if word not in GRAMMAR):  # as after a plural
-        return False
-    return reading.apart(first.text, after=("the", "supplier", ".")).chance < _NAMED
+    has_no_other_verb = rest and _FINITE.isdisjoint(rest[0].split()) and not has_a_verb_next(reading, end)
+    return first.text.lower() in _DRAFTING and bool(has_no_other_verb)
 
 
 def has_a_verb_next(reading: Reading, end: int) -> bool:

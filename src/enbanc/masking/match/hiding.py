@@ -3,12 +3,12 @@
 import heapq
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from enbanc.domain.masks import CONTEXT, LABEL, LONGEST_MASK, Mask, Terms, is_revealed
 from enbanc.domain.spelling import label_key, term_key
-from enbanc.masking.detect.sentences import ends_a_sentence
+from enbanc.masking.detect.sentences import ends_a_sentence, possible_verb
 from enbanc.masking.match.matching import Effort, Term
 from enbanc.masking.match.parties import ShortForms
 from enbanc.masking.match.placeholders import Placeholders, kind_of
@@ -22,6 +22,8 @@ _Span = tuple[int, int, str]
 """Start, end and kind."""
 _PLACEHOLDER = re.compile(rf"\[{LABEL.pattern}\]")
 _STEP = 1024
+_OF_WORDS = ("Party", "Person", "Address")
+"""The kinds that may have taken in a verb."""
 
 
 class Hidden(NamedTuple):
@@ -32,6 +34,8 @@ class Hidden(NamedTuple):
     occurring: set[str]
     """The other terms that did."""
     searched: Searched
+    possible_verbs: tuple[str, ...]
+    """The words that were hidden with a name, and may be no part of it."""
 
 
 class Source(NamedTuple):
@@ -62,7 +66,7 @@ def hide(
     """
     search = Search(texts, ordinary, effort or Effort(), earlier)
     starts = [*public, *[0] * (len(texts) - len(public))]
-    spans, matched, occurring = _spans(search, found, terms, source, starts, ordinary)
+    spans, matched, occurring, verbs = _spans(search, found, terms, source, starts, ordinary)
     labels: list[list[_Span]] = [[] for _ in texts]
     placeholders, released = (
         Placeholders(source.masks, search.earlier.traits),
@@ -77,9 +81,8 @@ def hide(
         "".join(_replaced(text, heapq.merge(own, own_labels), placeholders))
         for text, own, own_labels in zip(texts, spans, labels, strict=True)
     ]
-    return Hidden(
-        masked, placeholders.masks(), matched, occurring, search.searched._replace(traits=placeholders.traits)
-    )
+    searched = search.searched._replace(traits=placeholders.traits)
+    return Hidden(masked, placeholders.masks(), matched, occurring, searched, verbs)
 
 
 def _replaced(text: str, spans: Iterable[_Span], placeholders: Placeholders) -> Iterator[str]:
@@ -113,8 +116,8 @@ def _spans(
     source: Source,
     starts: Sequence[int],
     ordinary: Ordinary,
-) -> tuple[list[list[_Span]], set[str], set[str]]:
-    """What to hide in each text from its start on, her terms that did so, and the others that did.
+) -> tuple[list[list[_Span]], set[str], set[str], tuple[str, ...]]:
+    """What to hide in each text from its start on, her terms that did so, the others, and the possible verbs.
 
     Inside a released term only amounts are freed, and those of its own short forms that are not masked alone
     and stand for no other name.
@@ -155,6 +158,9 @@ def _spans(
         if keys[term] not in own_forms:
             spans[number].append(span)
             occurring.add(term)
+    if released:
+        spans = _without_verbs(texts, spans, released)
+    hers = set[tuple[int, int]]()
     kinds = {key: kinds[term] for term, key in reversed(keys.items())}
     for term in terms.hide:
         kind = kinds.get(term_key(term), OWN)
@@ -162,8 +168,38 @@ def _spans(
             if end > starts[number]:
                 spans[number].append((start, end, kind))
                 matched.add(term)
+                hers.add((number, start))
     clipped = [list(_clipped(_merged(own), least)) for own, least in zip(spans, starts, strict=True)]
-    return clipped, matched, occurring
+    verbs = dict.fromkeys(verb for verb, _ in _possible_verbs(texts, clipped, hers).values())
+    return clipped, matched, occurring, tuple(verb for verb in verbs if term_key(verb) not in released)
+
+
+def _possible_verbs(
+    texts: Sequence[str], spans: Sequence[Sequence[_Span]], hers: Container[tuple[int, int]] = ()
+) -> dict[str, tuple[str, int]]:
+    """For each name that may open with a verb wherever it stands, that word and the offset of the rest.
+
+    `hers` has the texts and places at which her own terms start.
+    """
+    verbs, sure = dict[str, tuple[str, int]](), set[str]()
+    for number, (text, own) in enumerate(zip(texts, spans, strict=True)):
+        for start, end, kind in own:
+            if kind in _OF_WORDS and (name := text[start:end]) not in sure:
+                if (number, start) not in hers and (verb := possible_verb(text, start, end)):
+                    verbs[name] = verb[0], verb[1] - start
+                else:
+                    sure.add(name)
+    return {name: verb for name, verb in verbs.items() if name not in sure}
+
+
+def _without_verbs(texts: Sequence[str], spans: list[list[_Span]], released: set[str]) -> list[list[_Span]]:
+    """A released word leaves each detected name of which it may be the verb."""
+    verbs = _possible_verbs(texts, spans).items()
+    cuts = {name: rest for name, (verb, rest) in verbs if term_key(verb) in released}
+    return [
+        [(at, end, kind) for start, end, kind in own if (at := start + cuts.get(text[start:end], 0)) < end]
+        for text, own in zip(texts, spans, strict=True)
+    ]
 
 
 def _clipped(spans: Iterable[_Span], least: int) -> Iterator[_Span]:

@@ -54,24 +54,6 @@ class ShortForms:
         return {term: first[term.casefold()] for term in kinds | known}
 
 
-class Named:
-    """The parties that have been named so far."""
-
-    def __init__(self, ordinary: Ordinary, earlier: Iterable[tuple[str, str]]) -> None:
-        self._forms, self._unread, self._kinds = ShortForms(ordinary), list(earlier), dict[str, str]()
-
-    def add(self, term: str, kind: str) -> None:
-        self._unread.append((term, kind))
-
-    def kind_of(self, words: str) -> str | None:
-        """Of the party whose full or short name they are."""
-        for term, kind in self._unread:
-            for form in (term, *self._forms.of(term, kind)) if kind in _NAMES else ():
-                self._kinds.setdefault(term_key(form), kind)
-        self._unread = []
-        return self._kinds.get(term_key(words))
-
-
 def _short_forms(text: str, kind: str, ordinary: Ordinary) -> list[str]:
     """Acme Widgets Ltd is also Acme Widgets and Acme, and Jane Roe is also Jane and Roe."""
     form = FORMS.search(text)

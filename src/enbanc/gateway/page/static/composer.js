@@ -5,7 +5,7 @@ import { byId, counted, element, number, say, whileBusy } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
 import { beingRead, collect, readFile } from "./files.js";
 import { announceDeleted, drop, formSlot, keep, recall } from "./kept.js";
-import { Masking, hidNothing } from "./masking.js";
+import { Masking, maskingWarnings } from "./masking.js";
 import { offerPublished } from "./precedents.js";
 import { Prefill } from "./prefill.js";
 import { countWords, hadThinkingOff, hasWords, isRevision, join, split, thinkingFields } from "./prompt.js";
@@ -394,7 +394,7 @@ export class Composer {
       [slot, partlySent(slot)].forEach(drop);
       this.#prefill.settle(slot);
     }
-    const remarks = [remark, hidNothing(sessions[0].masking)];
+    const remarks = [remark, maskingWarnings(sessions[0].masking)];
     if (typedSince && (resumed || onlyOnScreen)) {
       if (!signal.aborted) say(this.#problem, [STARTED_SINCE, ...remarks].filter(Boolean).join(" "), "plain");
       return this.#onStarted([], signal);

@@ -34,10 +34,15 @@ async function spellings(api, term, terms, signal) {
 /** Show the masked text in `box`, if there is one, with each placeholder marked. */
 export const showMasked = (box, masking) => showText(box, masking ? outgoing(masking) : "", masking?.masks);
 
-/** A warning about the terms that she asked to hide and that matched nothing, or "". */
-export function hidNothing(masking) {
-  const quoted = (masking?.unmatched ?? []).map((term) => `“${term}”`).join(", ");
-  return quoted && `Nothing was hidden for ${quoted}. Check the spelling. A published precedent is always sent as it is.`;
+const quoted = (terms = []) => terms.map((term) => `“${term}”`).join(", ");
+
+/** Warnings about the terms that she asked to hide and that matched nothing, and about hidden verbs, or "". */
+export function maskingWarnings(masking) {
+  const [unmatched, verbs] = [quoted(masking?.unmatched), quoted(masking?.possible_verbs)];
+  return [
+    unmatched && `Nothing was hidden for ${unmatched}. Check the spelling. A published precedent is always sent as it is.`,
+    verbs && `Hidden as the first word of a name: ${verbs}. If that is your verb, choose it among the hidden terms, and it alone is sent.`,
+  ].filter(Boolean).join(" ");
 }
 
 export class Masking {
@@ -193,6 +198,7 @@ export class Masking {
     const hidden = masking?.masks.filter(({ placeholder }) => has.has(placeholder)) ?? [];
     const [released, unmatched] = [masking?.terms.release ?? [], masking?.unmatched ?? []];
     byId("masks").replaceChildren(
+      ...(masking?.possible_verbs ?? []).map((word) => chip(word, "release", "Let the firms see this word alone", "may be a verb")),
       ...hidden.map((mask) => chip(mask.text, "release", "Let the firms see this", element("mark", {}, mask.placeholder))),
       ...released.map((term) => chip(term, "hide", "Hide this again", "is sent as it is")),
       ...unmatched.map((term) => chip(term, "forget", "Take this term back", "hides nothing")),
@@ -204,7 +210,7 @@ export class Masking {
     bringIntoSight(byId("outgoing"), onlyTheEnd);
     say(byId("finding"));
     byId("masking").ariaBusy = false;
-    say(byId("masking-problem"), hidNothing(masking), "wait");
+    say(byId("masking-problem"), maskingWarnings(masking), "wait");
     // A release goes with its words, or it would be saved in whichever matter the form is next used for.
     const { hide, release } = this.#choices;
     const typed = outgoing(this.#request() || {}) ?? ""; // Another name inside a released one stays hidden.
