@@ -126,6 +126,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [stopped-revisions](stopped-revisions.md) | A revision that broke off changes nothing | Yes |
 | [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
 | [possible-verbs](possible-verbs.md) | A word that may be a verb or part of a name is hidden, named, and released alone | Yes |
+| [respelt-placeholders](respelt-placeholders.md) | A known placeholder in another spelling is put back if it has brackets, and else pointed out | Yes |
 | [escapes](escapes.md) | A text is searched after each layer of escapes, and without each kind | Yes |
 | [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
 | [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Yes. It replaces the clocks and copies of many `bug-leak` entries |

@@ -161,7 +161,7 @@ def generate(
     if docx is not None:
         docx.write_bytes(client.export(session.id, tracked=True))
     if done.unknown_placeholders:
-        remote.note(f"replace before use, since no name is known: {', '.join(done.unknown_placeholders)}")
+        remote.note(f"replace before use, since no name was put back: {', '.join(done.unknown_placeholders)}")
     reason = f": {done.error}" if done.error else ""
     remote.note(f"{done.count:,} tokens, {_ENDINGS[done.finish_reason]}{reason}")
     if only_thought:

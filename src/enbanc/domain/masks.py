@@ -2,6 +2,7 @@
 
 import functools
 import re
+from collections.abc import Iterator
 from typing import Annotated, Literal
 
 import msgspec
@@ -15,7 +16,7 @@ LONGEST_TERM = 200
 """Of the detected ones that a matter remembers."""
 LONGEST_MASK = 1000
 """Characters. A longer span gets several placeholders, or the models could swell a text by repeating one."""
-RULE: Literal[2] = 2
+RULE: Literal[3] = 3
 """How a new session's placeholders are read. A session keeps its rule, so its text never changes."""
 
 KINDS = ("Party", "Person", "Address", "Email", "Website", "Phone", "Amount", "Name", "Identifier")
@@ -33,22 +34,42 @@ def _either(kinds: tuple[str, ...]) -> str:
     return "|".join(form for kind in kinds for form in (kind, kind.upper()))
 
 
-def _unfinished(kinds: tuple[str, ...], sequel: str) -> re.Pattern[str]:
+def _begun(words: str) -> str:
+    return "|".join(each[:length] for each in words.split("|") for length in range(1, len(each) + 1))
+
+
+def _unfinished(kinds: tuple[str, ...], sequel: str) -> str:
     """The end of a text that may grow into a placeholder, or whose `sequel` may yet show it to be none."""
     kind = _either(kinds)
-    begun = "|".join(each[:length] for each in kind.split("|") for length in range(1, len(each) + 1))
-    return re.compile(rf"(?:\[?(?:(?:{kind}) [0-9-]{{0,12}}{sequel}|{begun})|\[)\Z")
+    return rf"(?:\[?(?:(?:{kind}) [0-9-]{{0,12}}{sequel}|{_begun(kind)})|\[)\Z"
 
 
 LABEL = re.compile(rf"(?:{_either(KINDS)}) {_NUMBER}")
 """A placeholder without its brackets, which models often leave out."""
+_KIND = f"(?ai:{'|'.join(KINDS)})"
+RESPELT = re.compile(rf"{_KIND}[\s_#-]{{0,2}}[0-9]{{1,5}}(?:[-\u2013_][0-9]{{1,5}})?")
+"""A label in any case and with any separator, such as party_1. Only in brackets is it surely one."""
+_COUNTING = ("one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten")
+_PARTS = re.compile(rf"(?ai:[0-9]+|{_KIND}|{'|'.join(_COUNTING)})")
+_NO_QUANTITY = rf"(?![.,/:-]?[0-9]|{_UNIT})"
+_LOOSE = re.compile(
+    rf"(?<![A-Za-z]){_KIND}(?:[^\S\n]|[_#-]){{0,2}}(?:(?i:no)\.? ?)?"
+    rf"(?:{_NUMBER}|(?ai:{'|'.join(_COUNTING)})\b){_NO_QUANTITY}"
+)
+"""Words that may be meant as a label, such as Party One."""
+_ONE_OF_SEVERAL = re.compile(r"(?i)\b(?:any|each|either|every|other) \Z")
 _PLACEHOLDER = {
     1: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,-]?[0-9])"),
-    2: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}(?![.,/:-]?[0-9]|{_UNIT})"),
+    2: re.compile(rf"\[{LABEL.pattern}\]|{LABEL.pattern}{_NO_QUANTITY}"),
+    3: re.compile(rf"\[{RESPELT.pattern}\]|{LABEL.pattern}{_NO_QUANTITY}"),
 }
+_BEFORE_A_UNIT = _unfinished(KINDS, "(?:[.,/:]|(?<=[0-9])s?(?: [A-Za-z]{0,8}){0,2})?")
 _UNFINISHED = {
-    1: _unfinished(KINDS[:-1], "[.,]?"),
-    2: _unfinished(KINDS, "(?:[.,/:]|(?<=[0-9])s?(?: [A-Za-z]{0,8}){0,2})?"),
+    1: re.compile(_unfinished(KINDS[:-1], "[.,]?")),
+    2: re.compile(_BEFORE_A_UNIT),
+    3: re.compile(
+        rf"{_BEFORE_A_UNIT}|\[(?:{_KIND}[\s_#-]{{0,2}}[0-9\u2013_-]{{0,11}}|(?ai:{_begun('|'.join(KINDS))}))\Z"
+    ),
 }
 _CUT = re.compile(rf"(?:\[[A-Za-z]{{0,10}}(?: [0-9-]{{0,11}})?|{LABEL.pattern}-?)\Z")
 _LEFT_OVER = re.compile(
@@ -104,17 +125,17 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     masks: tuple[Mask, ...]
     terms: Terms
     unmatched: tuple[str, ...] = ()
-    rule: Literal[1, 2] = 1
+    rule: Literal[1, 2, 3] = 1
     possible_verbs: tuple[str, ...] = ()
 
     def reveal(self, text: str, before: str = "", after: str = "") -> str:
         """`text`, between `before` and `after`. A placeholder that the models made up stays as it is."""
-        pieces, at = [], int(text[:1] == "." and before[before.rfind("[") :] in self._sharing)
+        pieces, at = [], int(text[:1] == "." and self._ends_in_a_stop(before))
         for found in _PLACEHOLDER[self.rule].finditer(text + after):
             if found.end() <= len(text) and not (self.rule > 1 and _is_prose(found, before)):
-                label = found[0].strip("[]")
-                pieces += [text[at : found.start()], self._real.get(label, found[0])]
-                at = found.end() + (text.startswith(".", found.end()) and f"[{label}]" in self._sharing)
+                mask = self._mask(found[0].strip("[]"))
+                pieces += [text[at : found.start()], mask.text if mask else found[0]]
+                at = found.end() + bool(mask and mask.shares_stop and text.startswith(".", found.end()))
         return "".join([*pieces, text[at:]])
 
     def unfinished(self, text: str) -> str:
@@ -127,28 +148,32 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
         if piece is None or _is_prose(piece, before):
             return self.reveal(text, before)
         begun = piece[0].removeprefix("[")
-        meant = {label.partition("-")[0] for label in self._real if label.startswith(begun)}
+        begun = begun.capitalize() if self.rule > 2 and begun not in self._masks else begun
+        meant = {label.partition("-")[0] for label in self._masks if label.startswith(begun)}
         if not meant:
             return self.reveal(text, before)
         # A bare "Amount 1" may be the start of a figure.
         doubtful = cut_off and (len(meant) > 1 or piece[0].lower().startswith("amount"))
-        last = "" if doubtful else self._real.get(begun.removesuffix("-"), "")
-        return self.reveal(text[: piece.start()], before) + last
+        last = None if doubtful else self._masks.get(begun.removesuffix("-"))
+        return self.reveal(text[: piece.start()], before) + (last.text if last else "")
 
     def unknown_placeholders(self, text: str) -> list[str]:
-        """What stands in a revealed `text` as a placeholder, though there is no name to put in its place.
+        """What stands in a revealed `text` as a placeholder: one that was made up, or loosely spelt.
 
         A bare label that the prompt had is her own word, as when a contract calls its sides Party 1 and 2.
         """
-        found = [each for each in _LEFT_OVER.finditer(text) if self.masks or not each["bare"]]
+        left = [each for each in _LEFT_OVER.finditer(text) if self.masks or not each["bare"]]
+        within = {at for each in left for at in range(*each.span())}
+        found = left + [each for each in self._loose_labels(text) if each.start() not in within]
         own = self.own_labels() if found else set()
-        left = (each[0] for each in found if not (each["bare"] and (each[0] in own or _is_prose(each, ""))))
-        return list(dict.fromkeys(left))
+        words = (each[0] for each in sorted(found, key=re.Match.start) if not _is_prose(each, ""))
+        return [each for each in dict.fromkeys(words) if each not in own]
 
     def own_labels(self) -> set[str]:
         """The prompt's words that look like a bare placeholder."""
-        hidden = LABEL.findall("\n".join(self._real.values()))
-        return set(LABEL.findall(self.prompt)) - self._real.keys() | set(hidden)
+        hidden = "\n".join(mask.text for mask in self.masks)
+        own = set(LABEL.findall(self.prompt)) - self._masks.keys()
+        return own | {*LABEL.findall(hidden), *(each[0] for each in self._loose_labels(hidden))}
 
     def abridged_prompt(self) -> str:
         """All of it that bears on how the output is revealed."""
@@ -156,13 +181,32 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
             return self.prompt
         return "\n".join([*sorted(self.own_labels()), self.prompt[-CONTEXT:]])
 
-    @functools.cached_property
-    def _sharing(self) -> set[str]:
-        return {mask.placeholder for mask in self.masks if mask.shares_stop}
+    def _mask(self, label: str) -> Mask | None:
+        return self._masks.get(label) or (self._masks.get(plain_label(label)) if self.rule > 2 else None)
+
+    def _ends_in_a_stop(self, text: str) -> bool:
+        """Whether it ends in the placeholder of a name whose full stop may be the sentence's too."""
+        last = _PLACEHOLDER[self.rule].fullmatch(text, text.rfind("[")) if text.endswith("]") else None
+        return bool(last and (mask := self._mask(last[0].strip("[]"))) and mask.shares_stop)
+
+    def _loose_labels(self, text: str) -> Iterator[re.Match[str]]:
+        for found in _LOOSE.finditer(text) if self.masks else ():
+            is_prose = _ONE_OF_SEVERAL.search(text, max(0, found.start() - CONTEXT), found.start())
+            if not is_prose and plain_label(found[0]) in self._masks:
+                yield found
 
     @functools.cached_property
-    def _real(self) -> dict[str, str]:
-        return {mask.placeholder.strip("[]"): mask.text for mask in self.masks}
+    def _masks(self) -> dict[str, Mask]:
+        """By label. From rule 3 on, [PARTY 1] also answers for a [Party 1] that the prompt lacks."""
+        masks = {mask.placeholder.strip("[]"): mask for mask in self.masks}
+        return {label.capitalize(): masks[label] for label in masks if self.rule > 2} | masks
+
+
+def plain_label(spelt: str) -> str:
+    """Party 1-2 for party_1_2, and Party 1 for PARTY ONE."""
+    kind, *numbers = _PARTS.findall(spelt)
+    digits = (int(each) if each.isdigit() else _COUNTING.index(each.lower()) + 1 for each in numbers)
+    return f"{kind.capitalize()} {'-'.join(map(str, digits))}"
 
 
 def is_revealed(text: str, at: int) -> bool:

@@ -157,6 +157,14 @@ def test_a_prompts_own_label_never_becomes_a_name(own: str, inherited: list[Mask
     assert Masking(masked, (), masks, Terms(), rule=RULE).reveal("Party 1, [Party 2]") == "Party 1, Acme"
 
 
+@pytest.mark.parametrize("own", ["[party_1]", "[Party1]", "[PARTY#01]", "[party-1_2]", "[party\n\n1]"])
+@pytest.mark.parametrize("layout", ["{} pays Acme or ACME", "Acme or ACME pays {}"])
+def test_a_prompts_own_blank_in_another_spelling_stays_a_blank(own: str, layout: str) -> None:
+    [masked], masks, *_ = hide([text := layout.format(own)], FOUND, Terms(), Source(), ordinary)
+    masking = Masking(masked, (), masks, Terms(), rule=RULE)
+    assert masking.reveal(masked) == text
+
+
 def test_a_found_name_is_hidden_without_its_ampersand_unless_it_is_short() -> None:
     found = {"Roe & Sons": "Party", "P&L": "Party"}
     assert hide(["roe_sons.pdf, PL"], found, Terms(), Source(), ordinary).texts == ["[Party 1].pdf, PL"]

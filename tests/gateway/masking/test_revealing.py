@@ -67,8 +67,34 @@ def read(tokenizer: Tokenizer, text: str, rule: int, stop: tuple[str, ...] = (),
 def test_only_what_surely_stands_for_a_term_is_revealed(
     tokenizer: Tokenizer, written: str, shown: str, under_rule_1: str | None, stop: tuple[str, ...]
 ) -> None:
-    assert read(tokenizer, written, RULE, stop) == shown
+    assert read(tokenizer, written, RULE, stop) == read(tokenizer, written, 2, stop) == shown
     assert read(tokenizer, written, 1, stop) == (under_rule_1 or shown)
+
+
+@pytest.mark.parametrize(
+    "spelt",
+    [
+        "[PARTY 1]",
+        "[party 1]",
+        "[Party1]",
+        "[party_1]",
+        "[Party-01]",
+        "[Party #1]",
+        "[Party\xa01]",
+        "PARTY 1",
+    ],
+)
+def test_another_spelling_is_put_back_unless_the_session_is_older(tokenizer: Tokenizer, spelt: str) -> None:
+    assert read(tokenizer, f"to {spelt}; it", RULE) == " to Quarle; it|"
+    for rule in 1, 2:
+        assert read(tokenizer, f"to {spelt}; it", rule) == f" to {spelt}; it|"
+
+
+def test_a_name_in_capitals_keeps_its_own_placeholder_and_a_respelt_one_its_stop() -> None:
+    masks = Mask("[PARTY 1]", "Z INC.", True), Mask("[Party 1]", "Z Inc.", True), Mask("[Party 1-2]", "Z")
+    masking = Masking("To", (), masks, Terms(), rule=RULE)
+    assert masking.reveal("[PARTY 1], [party 1]. [PARTY 1-2], [party_1_2]") == "Z INC., Z Inc. Z, Z"
+    assert masking.reveal(". It", "to [party1]") == " It"
 
 
 def test_only_what_may_begin_a_placeholder_is_held_back(tokenizer: Tokenizer) -> None:
@@ -114,14 +140,15 @@ PIECES = [
     ",",
     "%",
 ]
-PIECES += ["A", "P", "E", "s", "x", " days", " per", " cent", " business", "Third "]
+PIECES += ["A", "P", "E", "s", "x", " days", " per", " cent", " business", "Third ", "party", "[p", "_", "\n"]
 
 
 @settings(max_examples=1500)
-@given(st.lists(st.sampled_from(PIECES), min_size=1, max_size=9).map("".join), st.sampled_from([1, 2]))
+@given(st.lists(st.sampled_from(PIECES), min_size=1, max_size=9).map("".join), st.sampled_from([1, 2, 3]))
 @example("the Party 1A shall", 2)
 @example("Party 1 daysParty 2 x", 2)
 @example("to Party 1A", 2)
+@example("Party 1[party_1][PARTY\n10]", 3)
 def test_a_session_has_one_text_wherever_its_commits_fall(
     tokenizer: Tokenizer, written: str, rule: int
 ) -> None:
@@ -145,7 +172,10 @@ def test_a_session_has_one_text_wherever_its_commits_fall(
     ("written", "unknown"),
     [
         ("[Party 2-1] pays [Party 1], Party 2 and [Party 2-1]", ["[Party 2-1]"]),
-        ("[party 1], [Party1], [Party B] or [Date 1]", ["[party 1]", "[Party1]", "[Party B]", "[Date 1]"]),
+        ("[party 4], [Party4], [Party B] or [Date 1]", ["[party 4]", "[Party4]", "[Party B]", "[Date 1]"]),
+        ("Party One, party 1, PARTY_2 or [Party Two]", ["Party One", "party 1", "PARTY_2", "[Party Two]"]),
+        ("Person No. 1 pays amount1 to party 4 and Party Six", ["Person No. 1", "amount1"]),
+        ("each party one copy, a party 2 days, a third party one, the party\n1. Term", []),
         ("Person 2 pays Party 7", ["Person 2"]),
         ("a Third Party 3 has [insert date], and gives the Party 5 days", []),
     ],

@@ -42,7 +42,7 @@ async def test_the_command_points_it_out(rig: Rig) -> None:
     command = [sys.executable, "-m", "enbanc", "generate", "--url", rig.url, "--key", rig.user.key]
     ran = await asyncio.to_thread(subprocess.run, [*command, "--resume", session], capture_output=True)
     assert ran.stdout == b" pays [Party 2-1] for Quillon Ltd.\n"
-    assert b"replace before use, since no name is known: [Party 2-1]]" in ran.stderr
+    assert b"replace before use, since no name was put back: [Party 2-1]]" in ran.stderr
 
 
 @NEEDS_BROWSER[0]
@@ -55,7 +55,7 @@ async def test_the_page_points_it_out(page: Page, rig: Rig, by: str) -> None:
     await sign_in(page, f"{rig.url}/#/draft/{session}", rig.user.key)
     await expect(page.locator("#stop")).to_be_visible()
     await finish(rig, session, MADE_UP)
-    warning = page.get_by_text("No name or detail is known for [Party 2-1].").locator("visible=true")
+    warning = page.get_by_text("No name or detail could be put back for [Party 2-1].").locator("visible=true")
     await expect(warning).to_have_count(1)
     assert await page.evaluate(MARKED) == ["[Party 2-1]"]
 
@@ -71,3 +71,22 @@ async def test_the_page_points_it_out(page: Page, rig: Rig, by: str) -> None:
     await finish(rig, await press(page, "Continue drafting"), "It is due now.")
     await expect(page.locator("#clause:visible")).to_contain_text("It is due now.")
     assert (await warning.count(), await page.evaluate(MARKED)) == (1, ["[Party 2-1]"])
+
+
+@NEEDS_BROWSER[0]
+@NEEDS_BROWSER[1]
+@pytest.mark.parametrize("by", ["stream", "polling"])
+async def test_another_spelling_is_put_back_or_pointed_out_everywhere(page: Page, rig: Rig, by: str) -> None:
+    if by == "polling":
+        await page.add_init_script("delete Navigator.prototype.locks")
+    session, loose = await begin(rig), ["Party One", "party 1", "PARTY_1"]
+    await sign_in(page, f"{rig.url}/#/draft/{session}", rig.user.key)
+    await expect(page.locator("#stop")).to_be_visible()
+    await finish(rig, session, f"OR [PARTY 1], [party 1], [Party1], {', '.join(loose)}.")
+    clause = f"Quillon Ltd OR Quillon Ltd, Quillon Ltd, Quillon Ltd, {', '.join(loose)}."
+    await expect(page.locator("#clause")).to_have_text(clause)
+    await expect(page.locator("#made-up")).to_contain_text("could be put back")
+    assert await page.evaluate(MARKED) == loose
+    paragraphs, _ = await exported(rig, session)
+    assert paragraphs[1].startswith(f"Replace before use: {', '.join(loose)}.") and paragraphs[2] == clause
+    assert "have been put back" not in paragraphs[4]

@@ -25,7 +25,7 @@ async def test_placeholders_are_pointed_out_whatever_was_hidden(page: Page, rig:
     await sign_in(page, f"{rig.url}/#/draft/{session}", rig.user.key)
     await expect(page.locator("#stop")).to_be_visible()
     await finish(rig, session, "pays [Company 1] and [Full Name] [sic] under [2019] and [A].")
-    await expect(page.locator("#made-up")).to_contain_text("known for [Company 1] and [Full Name].")
+    await expect(page.locator("#made-up")).to_contain_text("put back for [Company 1] and [Full Name].")
     paragraphs, _ = await exported(rig, session)
     assert paragraphs[1].startswith("Replace before use: [Company 1], [Full Name].")
 
@@ -37,7 +37,7 @@ async def test_a_stopped_revision_warns_of_placeholders_in_its_rest(
     old = "The fees are due. Quillon Widgets Ltd pays by [Date 1]."
     session = await stopped(rig, old, "The fees", mask=True)
     await sign_in(page, f"{rig.url}/#/draft/{session}", rig.user.key)
-    await expect(page.locator("#made-up")).to_contain_text("known for [Date 1].")
+    await expect(page.locator("#made-up")).to_contain_text("put back for [Date 1].")
     assert await page.evaluate(MARKED) == ["[Date 1]"]
     assert accepted_paragraphs(await tracked(rig, session))[1].startswith("Replace before use: [Date 1].")
 

@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from enbanc.domain.masks import LABEL, Mask
+from enbanc.domain.masks import RESPELT, Mask, plain_label
 from enbanc.domain.request import ConversationRequest, RequestError, SessionRequest
 from enbanc.domain.session import Transcript
 from enbanc.domain.spelling import term_key
@@ -19,7 +19,7 @@ from enbanc.store.tables.scopes import digest, is_matter, matter_key
 _MOST_SCOPES = 1000
 _LINES_A_TERM = 20
 """Each line holds its own terms, so together they may have this many times the limit on different ones."""
-_WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({LABEL.pattern})\]?\w{{0,40}}){{1,4}}")
+_WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({RESPELT.pattern})\]?\w{{0,40}}){{1,4}}")
 _SEAM = 16
 """The tokens of a prompt that its output may join into one word."""
 
@@ -66,7 +66,7 @@ class Sources:
             # The words that its models built on a placeholder. [Person 1]ian was shown as Idaian.
             written = tokenizer.decode([*session.prompt[-_SEAM:], *draft.tokens])
             built = {
-                shown: kind_of(word[1])
+                shown: kind_of(plain_label(word[1]))
                 for word in _WORD_WITH_PLACEHOLDER.finditer(written)
                 if word[0].removesuffix("s").strip("[]") != word[1]
                 and (shown := masking.reveal(word[0])) != word[0]

@@ -36,7 +36,7 @@ class Redline(msgspec.Struct):
     unplaced: str = ""
     """If it broke off, the revision from where it departs. That is the text of the last part."""
     unknown_placeholders: list[str] = []
-    """Those of the whole clause, `unreached` included, for which no name is known."""
+    """Those of the whole clause, `unreached` included, for which no name was put back."""
 
     def whole_clause(self) -> list[Piece]:
         """The revision, or the earlier clause if it broke off."""

@@ -80,7 +80,7 @@ def _warnings(changes: Redline, unknown: Sequence[str]) -> Iterator[str]:
         place = f" after “{_last_words(changes.parts[0].text)}”" if len(changes.parts) > 1 else ""
         yield f"What the models wrote{place} is left out: “{unplaced}”"
     if unknown:
-        yield f"Replace before use: {', '.join(unknown)}. No name or detail is known for such a placeholder."
+        yield f"Replace before use: {', '.join(unknown)}. Nothing could be put back for such a placeholder."
 
 
 def _last_words(text: str) -> str:

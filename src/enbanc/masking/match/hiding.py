@@ -6,7 +6,7 @@ import re
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from enbanc.domain.masks import CONTEXT, LABEL, LONGEST_MASK, Mask, Terms, is_revealed
+from enbanc.domain.masks import CONTEXT, LABEL, LONGEST_MASK, RESPELT, Mask, Terms, is_revealed, plain_label
 from enbanc.domain.spelling import label_key, term_key
 from enbanc.masking.detect.sentences import ends_a_sentence, possible_verb
 from enbanc.masking.match.matching import Effort, Term
@@ -106,7 +106,8 @@ def _readings(text: str, start: int, end: int) -> list[str]:
     """The labels that those words are. The models may write them back with a plain space and a capital."""
     words = text[start:end]
     stands_alone = words.count("\n") < 2 and not text[start - 1 : start].isalpha()
-    return LABEL.findall(f"{words} {label_key(words).title() * stands_alone}")
+    in_brackets = [plain_label(words)] if text[start - 1 : start] == "[" and RESPELT.fullmatch(words) else []
+    return LABEL.findall(f"{words} {label_key(words).title() * stands_alone}") + in_brackets
 
 
 def _spans(

@@ -1,4 +1,4 @@
-// Pointing out the placeholders that the models made up. They stand for nothing, so no name was put back.
+// Pointing out the placeholders that the models made up or spelt too loosely. No name was put back for them.
 
 import { listed, say } from "./dom.js";
 
@@ -10,7 +10,7 @@ CSS.highlights?.set("made-up", highlight);
 export function pointOut(session, clause, box, rest = null) {
   const { carried_placeholders, unknown_placeholders, redline } = session;
   const unknown = [...new Set([...carried_placeholders, ...unknown_placeholders, ...(redline?.unknown_placeholders ?? [])])];
-  const message = `No name or detail is known for ${listed(unknown)}. Replace ${unknown.length > 1 ? "them" : "it"} before use.`;
+  const message = `No name or detail could be put back for ${listed(unknown)}. Replace ${unknown.length > 1 ? "them" : "it"} before use.`;
   say(box, unknown.length ? message : "", "wait");
   for (const part of [clause, rest].filter(Boolean)) mark(part, unknown);
 }
