@@ -287,4 +287,6 @@ def _outcomes(record: Json) -> Iterator[tuple[str, str, str]]:
             remarks.append("no clause: the models had not finished thinking")
         if unknown := choice.get("unknown_placeholders"):
             remarks.append(f"replace before use: {', '.join(unknown)}")
+        if verbs := choice.get("possible_verbs"):
+            remarks.append(f"hidden with a name, so reword it if it is your verb: {', '.join(verbs)}")
         yield text, "; ".join(remarks), choice.get("session", body["id"])

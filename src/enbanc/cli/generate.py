@@ -160,6 +160,8 @@ def generate(
         sys.stdout.buffer.write(msgspec.json.encode(client.get(session.id)) + b"\n")
     if docx is not None:
         docx.write_bytes(client.export(session.id, tracked=True))
+    if session.masking and (verbs := session.masking.possible_verbs):
+        remote.note(f"hidden with a name, so reword it if it is your verb: {', '.join(verbs)}")
     if done.unknown_placeholders:
         remote.note(f"replace before use, since no name was put back: {', '.join(done.unknown_placeholders)}")
     reason = f": {done.error}" if done.error else ""

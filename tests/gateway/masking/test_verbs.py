@@ -1,10 +1,15 @@
 """A first word that may be a verb or part of a name is hidden, and she is told. With the real model."""
 
+import asyncio
 import re
+from asyncio.subprocess import PIPE
+from pathlib import Path
 from typing import Any
 
 import pytest
 
+from tests.client.test_commands import ENBANC
+from tests.gateway.page.test_placeholders import finish
 from tests.gateway.rig import Rig
 
 pytestmark = pytest.mark.heavy
@@ -46,6 +51,33 @@ async def test_a_session_names_its_hidden_verb_and_its_matter_keeps_the_release(
     await rig.user.create(text, matter="Sale", mask={"release": ["Ban"]})
     for place in {"matter": "Sale"}, {"matter": "Sale", "parent": session}:
         assert re.fullmatch(r"Ban \[P[^]]+\] from it", await sent(rig, "Ban Quillon from it", **place))
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(("route", "field"), [("completions", "prompt"), ("responses", "input")])
+async def test_an_openai_answer_names_a_hidden_verb(rig: Rig, route: str, field: str, stream: bool) -> None:
+    async def ask() -> str:
+        body = {"model": "enbanc", field: DEED + "Ban Quillon from it", "mask": True, "stream": stream}
+        async with rig.user.request("POST", f"/v1/{route}", json=body) as response:
+            return await response.text()
+
+    await sent(rig, ".")
+    asking = asyncio.create_task(ask())
+    await finish(rig, await rig.puppet.next_session(), "Agreed.")
+    assert '"possible_verbs":["Ban"]' in await asking
+
+
+@pytest.mark.parametrize("command", ["generate", "batch"])
+async def test_the_commands_name_a_hidden_verb(rig: Rig, tmp_path: Path, command: str) -> None:
+    await sent(rig, ".")
+    (source := tmp_path / "in.txt").write_text(text := "Ban Quillon Widgets Ltd from subcontracting")
+    output = tmp_path / "out.csv"
+    words = [text] if command == "generate" else [source, "-o", output]
+    where = "--mask", "--url", rig.url, "--key", rig.user.key
+    process = await asyncio.create_subprocess_exec(*ENBANC, command, *words, *where, stderr=PIPE)
+    await finish(rig, await rig.puppet.next_session(), "Agreed.")
+    _, notes = await process.communicate()
+    assert "if it is your verb: Ban" in (notes.decode() if command == "generate" else output.read_text())
 
 
 async def test_a_released_verb_stays_in_a_name_that_she_hid_or_that_is_surely_one(rig: Rig) -> None:

@@ -103,8 +103,10 @@ class Answer:
     def _completion(self, kind: str, choices: list[Choice], usage: Usage | UnsetType | None) -> Completion:
         for choice in choices:
             choice.unknown_placeholders = self._unknown.get(choice.index) or UNSET
+            own = self.sessions[choice.index]
+            if choice.finish_reason and own.masking:
+                choice.possible_verbs = own.masking.possible_verbs or UNSET
             if len(self.sessions) > 1:
-                own = self.sessions[choice.index]
                 choice.session, choice.seed = own.id, own.settings.seed
         first = self.sessions[0]
         created, seed = int(first.created_at), first.settings.seed

@@ -65,7 +65,7 @@ class ResponseUsage(msgspec.Struct):
 
 
 class Response(msgspec.Struct, kw_only=True):
-    """`id` is the session's. `seed`, `roster` and `unknown_placeholders` are ours."""
+    """`id` is the session's. `seed`, `roster`, `unknown_placeholders` and `possible_verbs` are ours."""
 
     id: str
     object: str = "response"
@@ -86,6 +86,7 @@ class Response(msgspec.Struct, kw_only=True):
     seed: int
     roster: str
     unknown_placeholders: list[str] | UnsetType = UNSET
+    possible_verbs: tuple[str, ...] | UnsetType = UNSET
     parallel_tool_calls: bool = False
     tool_choice: str = "none"
     tools: list[str] = []
@@ -117,6 +118,7 @@ def with_text(session: Session, text: str, thought: ThoughtText, background: boo
     response.output.append(OutputMessage(_item_id(session), own, [OutputText(text)]))
     if session.masking:
         response.unknown_placeholders = session.masking.unknown_placeholders(text) or UNSET
+        response.possible_verbs = session.masking.possible_verbs or UNSET
     response.usage = ResponseUsage(
         read,
         session.count,

@@ -109,6 +109,8 @@ class Choice(msgspec.Struct, gc=False):
     """The choice's own session and seed, if the request has several."""
     unknown_placeholders: list[str] | UnsetType = UNSET
     """With its `finish_reason`, if the models made up any."""
+    possible_verbs: tuple[str, ...] | UnsetType = UNSET
+    """With its `finish_reason`, if masking hid any with a name."""
     logprobs: None = None
 
 
