@@ -21,7 +21,15 @@ from enbanc.models.offers import offers_of
 from enbanc.models.train import new_folder
 from enbanc.worker.rehearsal import rehearsals
 from tests.models.families import SHORT, save_family
-from tests.models.tiny import TEMPLATE, TEXT, byte_level_tokenizer, save_adapter, save_tiny, save_tokenizer
+from tests.models.tiny import (
+    TEMPLATE,
+    TEXT,
+    add_conventions,
+    byte_level_tokenizer,
+    save_adapter,
+    save_tiny,
+    save_tokenizer,
+)
 
 
 def adapter_on(base, folder):
@@ -149,3 +157,13 @@ def test_a_text_outgrows_longropes_original_context_without_one_long_pass(tmp_pa
     monkeypatch.setattr(Machine, "run", lambda self, some, own: rows.extend(some) or run(self, some, own))
     model.probabilities(1, text)
     assert len(rows) < SHORT
+
+
+def test_the_check_fails_a_model_that_must_name_a_channel(tmp_path):
+    save_tiny(tmp_path)
+    add_conventions(
+        tmp_path,
+        TEMPLATE.replace("{{ message.c", "{{ '<role>final' if message.role == 'assistant' }}{{ message.c"),
+    )
+    finding = next(each for each in check(tmp_path) if each.name == "chat template")
+    assert not finding.passed and "would have to write '<role>final'" in finding.detail

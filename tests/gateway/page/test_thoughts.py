@@ -97,3 +97,16 @@ async def test_no_choice_is_offered_where_the_template_has_none(
     await expect(page.get_by_label("Let the models think first")).to_be_hidden()
     session = await rig.store.sessions.get(await press(page, "Start drafting"))
     assert (session.settings.max_tokens == 480) == has_limit
+
+
+async def test_a_draft_with_thinking_off_is_continued_by_models_that_always_think(
+    page: Page, rig: Rig, tmp_path: Path
+) -> None:
+    await serve(rig, tokenizer := thinker(tmp_path / "optional"))
+    asked = {"messages": [{"role": "user", "content": "Draft"}], "reasoning_effort": "none"}
+    first = (await rig.user.call("POST", "/v1/sessions", 201, json=asked))["id"]
+    await rig.puppet.commit(first, [*tokenizer.encode("Pay."), 0])
+    await serve(rig, thinker(tmp_path / "always", THINKING))
+    await sign_in(page, f"{rig.url}/#/edit/{first}", rig.user.key)
+    second = await rig.store.sessions.get(await press(page, "Continue drafting"))
+    assert (second.messages[-1].content, second.settings.chat_template_kwargs) == ("Pay.", {})

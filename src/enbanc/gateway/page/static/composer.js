@@ -168,14 +168,13 @@ export class Composer {
     return this.#mode === "revise" || (this.#mode === "edit" && isRevision(this.#earlier));
   }
 
-  get #offersThinking() {
-    return this.#thinking === "optional" && ["instruct", "revise"].includes(this.#mode);
+  get #thinks() {
+    return this.#thinking === "optional" ? this.#fields.think.checked : this.#thinking === "always";
   }
 
   /** A thought would use up the length limit, and its words would count as repetitions in the clause. */
   get #unlimited() {
-    const thinks = this.#offersThinking ? this.#fields.think.checked : this.#thinking === "always";
-    return this.#revising || (thinks && this.#mode === "instruct");
+    return this.#revising || (this.#thinks && this.#mode === "instruct");
   }
 
   get #values() {
@@ -189,7 +188,8 @@ export class Composer {
       ...(this.#earlier && inherited(this.#earlier)),
       [this.#view === "next" ? "mask_like" : "parent"]: this.#earlier?.deleted ? null : this.#earlier?.id,
       ...join(this.#mode, precedent, opening, this.#earlier),
-      ...(this.#offersThinking && thinkingFields(this.#fields.think.checked, this.#earlier)),
+      // The earlier draft's switch may be that of another roster's template.
+      ...(this.#thinking !== "off" && thinkingFields(this.#thinks, this.#earlier)),
       matter: matter.replace(/[\s\p{Cc}]+/gu, " ").trim().toWellFormed(),
       max_tokens: this.#unlimited ? null : Number(max_tokens), // The gateway fits it to the clause.
       temperature: Number(temperature),
@@ -231,7 +231,7 @@ export class Composer {
     const mode = (this.#form.dataset.mode = this.#mode);
     for (const part of this.#form.querySelectorAll("[data-when]")) part.hidden = !part.dataset.when.includes(mode);
     if (this.#unlimited) for (const part of this.#form.querySelectorAll(".unless-unlimited")) part.hidden = true;
-    byId("think").hidden = !this.#offersThinking;
+    byId("think").hidden = this.#thinking !== "optional" || !["instruct", "revise"].includes(mode);
     this.#fields.opening.placeholder = PLACEHOLDERS[mode] ?? "";
     const file = beingRead(this.#slot);
     say(byId("file-remarks"), file ? `Reading ${file}…` : this.#fields.remarks.value, "wait");
