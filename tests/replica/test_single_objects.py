@@ -14,7 +14,7 @@ from tests.replica.test_offsite import restore, shipped
 from tests.replica.test_restorable import labels, note, noted
 from tests.replica.trio import Trio, until
 
-pytestmark = [pytest.mark.heavy, pytest.mark.xdist_group("single objects")]
+pytestmark = pytest.mark.heavy
 
 
 class Lost(NamedTuple):

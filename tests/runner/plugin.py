@@ -45,7 +45,7 @@ def pytest_runtestloop(session: pytest.Session) -> bool | None:
     config, option = session.config, session.config.option
     if (preparing := config.stash.get(_PREPARING, None)) and preparing.wait():
         raise session.Interrupted("tests.prepare failed")
-    if session.testsfailed or option.collectonly or option.usepdb or option.capture == "no":
+    if session.testsfailed or option.collectonly or option.usepdb or option.capture != "fd":
         return None  # pytest's own loop reports errors of collection, and has the terminal.
     config.pluginmanager.get_plugin("terminalreporter").showfspath = False
     cores = usable_cores()

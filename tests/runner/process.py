@@ -11,6 +11,7 @@ import json
 import os
 import signal
 import sys
+import tempfile
 import time
 import traceback
 import warnings
@@ -101,14 +102,13 @@ def _keep(items: Sequence[pytest.Item], folder: Path, cores: Collection[int]) ->
 
 def _test(items: Sequence[pytest.Item], folder: Path) -> int:
     config = items[0].config
-    # Capture goes through files that the parent has open too, and only the parent may write to the terminal.
-    capture: Any = config.pluginmanager.get_plugin("capturemanager")
-    capture._global_capturing = None
-    with (folder / "output").open("w") as output:
-        for stream in 1, 2:
-            os.dup2(output.fileno(), stream)
-    capture.start_global_capturing()
-    capture.suspend_global_capture()
+    # pytest captures into files that the parent has open too, and only the parent may write to the terminal.
+    capture = config.pluginmanager.get_plugin("capturemanager")._global_capturing
+    for stream in capture.out, capture.err:
+        with (folder / "output").open("a") as output, tempfile.TemporaryFile() as own:
+            os.dup2(own.fileno(), stream.tmpfile.fileno(), inheritable=False)
+            os.dup2(output.fileno(), stream.targetfd_save, inheritable=False)
+            os.dup2(output.fileno(), stream.targetfd)
     config._tmp_path_factory._basetemp = folder  # type: ignore[attr-defined]
     sender = _Sender(config, folder / "events")
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background jobs ignore it.

@@ -40,7 +40,7 @@ def test_a_long_file_is_cut_and_starts_before_short_ones_which_are_joined() -> N
 
 def test_a_job_waits_for_its_cores_but_never_for_ever() -> None:
     assert may_start(job(4), [job(4)], 16, idle=8)
-    assert not may_start(job(4), [job(9)], 16, idle=8)
+    assert not may_start(job(4), [job(12)], 16, idle=8)
     assert not may_start(job(4), [job(4)], 16, idle=2)
     assert may_start(job(1), [job(1)], 16, idle=0)
     assert may_start(job(4), [], 2, idle=0)

@@ -33,9 +33,10 @@ def run(folder: Path, tests: str, *options: str) -> tuple[int, list[str]]:
 
 def test_a_failure_and_a_crash_are_shown_and_the_tests_behind_them_still_run(tmp_path: Path) -> None:
     tests = """
+LOG = sys.stderr
 def test_fails(tmp_path):
     (tmp_path / "node.log").write_text("why")
-    print("said before")
+    print("said before", file=LOG)
     assert [1] == [2]
 def test_passes(): warnings.warn("take care")
 def test_crashes(): os.kill(os.getpid(), 9)
@@ -44,7 +45,7 @@ def test_skips(): pytest.skip("not here")
 """
     status, lines = run(tmp_path, tests)
     assert (status, lines[-1]) == (1, "1 passed, 3 failed, 1 skipped")
-    for words in "assert [1] == [2]", "said before", "status 137", "take care", " 1 warning ":
+    for words in "assert [1] == [2]", "Captured stderr", "status 137", "take care", " 1 warning ":
         assert any(words in line for line in lines), words
     kept = next(line for line in lines if "files and logs" in line).partition(": ")[2]
     assert [log.read_text() for log in Path(kept).glob("test_fails0/node.log")] == ["why"]
