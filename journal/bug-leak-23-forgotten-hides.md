@@ -14,4 +14,4 @@ A model that was testing 0.4.0 found it.
 
 **What failed.** The first fix noted only those whose count of choices in the record had grown. That missed a Hide that was later than the record.
 
-**Still open.** A rule that is later than the record, or than an archive's end, is lost, like any revocation of those minutes: no surviving state differs from one without it. Masking everybody there too was tried, and passes the test. It was not kept, since every ordinary restore would then change all texts and refuse token ids, and stop an installation that has no masking model. The restore now says to repeat later rules. A revoked certificate stays refused by each coordinator that kept its identity folder, or was issued a new one, and by no other. That is from reading the code. A program that ignores the 400 and sends again after five seconds gets through.
+**Left open, and [mended later](rules-after-a-restore.md).** A rule that is later than the record, or than an archive's end, is lost, like any revocation of those minutes: no surviving state differs from one without it. Masking everybody there too was tried, and passes the test. It was not kept, since every ordinary restore would then change all texts and refuse token ids, and stop an installation that has no masking model. The restore now says to repeat later rules. A revoked certificate stays refused by each coordinator that kept its identity folder, or was issued a new one, and by no other. That is from reading the code. A program that ignores the 400 and sends again after five seconds gets through.

@@ -90,7 +90,7 @@ groups:
         expr: max(enbanc_problem{kind="other"} > 0)
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "There is no roster, or a node speaks another version of the protocol."}
+        annotations: {summary: "There is no roster, a node speaks another protocol, or a restore has left everybody masked."}
 
       - alert: FirmSlow
         expr: >-

@@ -18,6 +18,7 @@ from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig, until
 from tests.store.test_undelete import undelete
 
+RULES = "/v1/admin/masking"
 OLD, BACKUP = "store.db", Path("backup")
 ASKED = {"prompt": "The heron pays", "matter": "Nest"}
 
@@ -78,21 +79,36 @@ async def test_she_is_told_of_a_lost_hide_in_a_continuation_with_no_matter(
         await (await again(rig.user, new)).call("POST", "/v1/sessions", 400, json=asked)
 
 
-UNKNOWN = pytest.mark.xfail(
-    strict=True, reason="LEAK-23: nothing knows of a rule that is later than the record"
-)
-
-
-@pytest.mark.parametrize("removals", [None, pytest.param("earlier record", marks=UNKNOWN)])
+@pytest.mark.parametrize("removals", [None, "earlier record", "earlier backup", OLD])
 async def test_a_later_masking_rule_holds_after_a_restore(
     rig: Rig, tokenizer: Tokenizer, removals: str | None
 ) -> None:
+    async def masked(*users: Client) -> list[bool]:
+        return [(await each.get("/v1/me"))["always_masked"] for each in users]
+
+    bob = await rig.client("Bob")
     await backups.back_up(OLD, BACKUP)
     await backups.back_up(OLD, Path("earlier record"), removals_only=True)
+    await backups.back_up(OLD, Path("earlier backup"))
     rule = {"always": True, "user": (await rig.user.get("/v1/me"))["id"]}
-    await rig.admin.call("PUT", "/v1/admin/masking", json=rule)
+    await rig.admin.call("PUT", RULES, json=rule)
     async with restored(tokenizer, removals) as new:
-        assert (await new.store.accounts.authenticate((await again(rig.user, new)).key)).always_masked
+        ada, bob, admin = [await again(each, new) for each in (rig.user, bob, rig.admin)]
+        issued = await admin.call("POST", "/v1/admin/users", 201, json={"name": "Cy", "firm": "a new one"})
+        users, in_doubt = (ada, bob, Client(new.http, new.url, issued["key"])), removals != OLD
+        assert await masked(*users) == [True, in_doubt, in_doubt]
+        assert ("users mask --repeated" in str(await admin.get("/v1/admin/status"))) == in_doubt
+        assert ("everybody" in await admin.call("PUT", RULES, json=rule)) == in_doubt
+        await admin.call("PUT", RULES, 400, json={"always": True, "everybody": True})
+        await admin.call("PUT", RULES, json={"always": False, "everybody": True})
+        assert await masked(*users) == [True, False, False]
+        assert "users mask --repeated" not in str(await admin.get("/v1/admin/status"))
+
+
+async def test_a_second_restore_does_not_lift_the_rule_of_the_first(rig: Rig) -> None:
+    await backups.back_up(OLD, BACKUP)
+    await backups.restore(BACKUP, "first.db", removals=None)
+    assert (await backups.restore(BACKUP, "second.db", removals="first.db")).is_everybody_masked
 
 
 @pytest.mark.parametrize(("removals", "ending"), [(None, "failed"), ("record", None)])
@@ -118,6 +134,7 @@ async def test_a_restore_says_how_many_sessions_it_failed(rig: Rig) -> None:
     command = [sys.executable, "-m", "enbanc", "store", "restore", BACKUP, "--store", "new.db"]
     said = await asyncio.to_thread(subprocess.check_output, [*command, "--revive-deleted"], text=True)
     assert "\n2 sessions that had no token yet have failed" in said
+    assert "every request is masked" in said
 
 
 async def test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(rig: Rig) -> None:

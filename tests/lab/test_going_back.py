@@ -59,4 +59,8 @@ def test_a_draft_comes_back_with_its_hide_and_then_the_whole_cluster_does(tmp_pa
             client.generate("More widgets are", mask=True, **options)
         time.sleep(UNDER_WAY_S)
         assert "widgets" not in client.generate("More widgets are", mask=True, **options).masking.prompt
+        assert client.generate("This Agreement", max_tokens=5).masking  # It may lack a rule too.
+        assert "users mask --repeated" in enbanc("status", "--dir", elsewhere).stdout
+        assert enbanc("users", "mask", "--repeated", "--dir", elsewhere).returncode == 0
+        assert not client.generate("This Agreement", max_tokens=5).masking
     shutil.rmtree(elsewhere)

@@ -25,6 +25,7 @@ from enbanc.store.backup import backups
 from enbanc.store.backup.stamps import when
 from enbanc.store.integrity import repair
 from enbanc.store.integrity.inventory import Loss
+from enbanc.store.tables.accounts import RULES_IN_DOUBT
 
 app = typer.Typer(
     no_args_is_help=True, help="Run a node of the replicated store; back up, repair, restore or move a store."
@@ -128,9 +129,7 @@ def restore(
     ] = None,
     revive_deleted: Annotated[
         bool,
-        typer.Option(
-            "--revive-deleted", help="Go on without --removals. It revokes every key, and masks every firm."
-        ),
+        typer.Option("--revive-deleted", help="Go on without --removals. It revokes every key."),
     ] = False,
 ) -> None:
     """Restore a backup or an archive into an empty store."""
@@ -152,20 +151,15 @@ def restore(
     typer.echo(f"Restored {done.sessions:,} sessions as of {when(done.taken_at)}.")
     if removals or (is_archive and at is None):
         typer.echo(f"Repeat any deletion, cancellation or revocation made after {when(done.removals_at)}.")
-        typer.echo("Repeat any later masking rule too.")
     else:
         typer.echo("Sessions deleted since then are back, and those cancelled since then write on.")
         typer.echo(
             "The roster, the retention period and the store's list of revoked certificates are as they "
             "were then. Repeat later changes before you give anybody a key."
         )
-        if done.masked_firms:
-            typer.echo(
-                f"Later masking rules are unknown, so all users of {', '.join(done.masked_firms)} are now "
-                "always masked. Repeat those rules, and then lift the others with "
-                "`enbanc users mask --firm F --off`."
-            )
         typer.echo("Every key is revoked: begin with `enbanc users admin`.")
+    if done.is_everybody_masked:
+        typer.echo(RULES_IN_DOUBT)
     if done.withdrawn:
         typer.echo(f"{done.withdrawn:,} sessions that had no token yet have failed, and must be sent again.")
     typer.echo(f"{done.live_keys:,} keys are valid.")

@@ -25,7 +25,7 @@ from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
 from enbanc.gateway.routes.admin import Account, Accounts, Admitted, IssuedKeys, NewUser, NewUsers
 from enbanc.gateway.routes.keys import Issued, KeyView, Revoked
 from enbanc.store import open_store
-from enbanc.store.tables.accounts import enrolled_id, new_key
+from enbanc.store.tables.accounts import RULES_IN_DOUBT, enrolled_id, new_key
 
 app = typer.Typer(help="Create, list and revoke users and their keys.", no_args_is_help=True)
 
@@ -136,6 +136,10 @@ def mask(
     who: Annotated[str | None, Argument(help="A user's name, email or id.")] = None,
     firm: Annotated[str | None, Option(help="All of this firm's users, present and future.")] = None,
     off: Annotated[bool, Option("--off", help="Take the rule away again.")] = False,
+    repeated: Annotated[
+        bool,
+        Option("--repeated", help="You have repeated the rules that a restore lost: stop masking everybody."),
+    ] = False,
 ) -> None:
     """Mask every request of a user or a firm, whatever it asks for. Then list whose are."""
     users = {user.id: user for user in accounts(client)}
@@ -145,7 +149,10 @@ def mask(
         if firm and all(fold(each.firm) != fold(firm) for each in users.values()):
             remote.note("no user has this firm yet; it must be spelt as in `enbanc users list`")
         client.call("PUT", _MASKING, AlwaysMasked, MaskingRule(not off, user.id if user else None, firm))
-    listed = client.call("GET", _MASKING, AlwaysMasked)
+    if repeated:
+        client.call("PUT", _MASKING, AlwaysMasked, MaskingRule(always=False, everybody=True))
+    if (listed := client.call("GET", _MASKING, AlwaysMasked)).everybody:
+        remote.note(RULES_IN_DOUBT)
     rows = [[user.name, user.firm, user.id] for user in users.values() if user.id in listed.users]
     table(["Always masked", "Firm", "User id"], [*(["everybody", each, ""] for each in listed.firms), *rows])
 

@@ -35,6 +35,7 @@ from enbanc.store import StoreError, open_store
 from enbanc.store.address import is_postgres
 from enbanc.store.backup.backups import Restored
 from enbanc.store.backup.stamps import when
+from enbanc.store.tables.accounts import RULES_IN_DOUBT
 from enbanc.wire.identity.authority import archive_key
 
 _PATIENCE_S = 20.0
@@ -155,6 +156,7 @@ def _restore(home: Home, archive: str, store: str) -> None:
 
     done = asyncio.run(restore())
     print(f"Restored {done.sessions:,} sessions as of {when(done.taken_at)}.", file=sys.stderr)
+    print(RULES_IN_DOUBT, file=sys.stderr)
     for loss in done.lacking:
         print(f"Lost: {loss}", file=sys.stderr)
 

@@ -10,16 +10,21 @@ from enbanc.gateway.status import certificates, servers
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Interval
 from enbanc.gateway.status.report import other_versions, report
+from enbanc.store.tables.accounts import RULES_IN_DOUBT
 from enbanc.wire.feed import Status
 
 
 async def assess(gateway: Gateway, intervals: Sequence[Interval] = ()) -> Report:
     feeds = gateway.coordinators.feeds
     statuses = feeds.statuses
-    roster, (expected, missed, expiries), damage = await asyncio.gather(
-        gateway.store.rosters.current(), noted(gateway, statuses), gateway.damage.problems()
+    roster, (expected, missed, expiries), damage, is_restored = await asyncio.gather(
+        gateway.store.rosters.current(),
+        noted(gateway, statuses),
+        gateway.damage.problems(),
+        gateway.store.accounts.is_everybody_masked(),
     )
     found = [Concern("damage", "", sentence) for sentence in damage]
+    found += [Concern("other", "", RULES_IN_DOUBT)] * is_restored
     for name in sorted({name for each in statuses for name in each.stranded}):
         found.append(
             Concern("node", name, f"{name} cannot reach the store, and sends its clients elsewhere.")

@@ -51,7 +51,7 @@ from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, require_file, snapshot
 from enbanc.store.schema import migrate, version
-from enbanc.store.tables.accounts import revocation
+from enbanc.store.tables.accounts import ALWAYS_MASKED, EVERYBODY, Accounts, revocation
 from enbanc.store.tables.erasures import Erasures
 from enbanc.store.tables.forgotten import Forgotten
 from enbanc.store.tables.registry import Registry
@@ -78,8 +78,8 @@ class Restored(NamedTuple):
     """The two states had different retention periods in no known order, and the longer was kept."""
     lacking: list[Loss]
     """What its sources had lost, and it therefore lacks."""
-    masked_firms: list[str]
-    """Those that were given a masking rule, since nothing knew whether they had got one."""
+    is_everybody_masked: bool
+    """They are until the operator has repeated the masking rules that may be lost."""
     withdrawn: int
     """How many sessions failed since they had no token, and nothing knew whether they were still wanted."""
 
@@ -282,12 +282,13 @@ async def restore_from(
         await refer_all_again(target)
         await Scopes(target).erase_orphans()
         await Erasures(target).erase_due()
-        if knows_all and not later.stamp.closed:  # Only the old store itself has the last Hides.
+        if knows_all and not later.stamp.closed:  # Only the old store itself has the last Hides and rules.
             await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
         else:
             await Forgotten(target).note(await hides.anybody(target))
+            await Registry(target).put(ALWAYS_MASKED + EVERYBODY, b"yes")
         withdrawn = 0 if knows_all or is_latest else await hides.withdraw_waiting(target)
-        masked_firms = [] if removals or is_latest else await hides.mask_everybody(target)
+        is_everybody_masked = await Accounts(target).is_everybody_masked()
         [(sessions, keys)] = await target.read(
             "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM keys WHERE revoked_at IS NULL)"
         )
@@ -315,7 +316,7 @@ async def restore_from(
         ],
         in_doubt,
         lacking,
-        masked_firms,
+        is_everybody_masked,
         withdrawn,
     )
 

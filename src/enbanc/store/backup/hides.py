@@ -1,12 +1,8 @@
-"""Whose Hides and masking rules a restore may have lost."""
+"""Whose Hides a restore may have lost."""
 
-import secrets
-
-from enbanc.domain.people import fold
 from enbanc.store.backup.reading import Reading
 from enbanc.store.database import Database, Reader, Row
 from enbanc.store.layout import Layout
-from enbanc.store.tables.accounts import Accounts
 from enbanc.store.tables.families import is_origin
 from enbanc.store.tables.scopes import choices_in, is_matter
 from enbanc.store.tables.unstarted import failing
@@ -17,18 +13,6 @@ _WAITED = "it had not started when the store was backed up, and its masking may 
 async def anybody(restored: Reader) -> set[str]:
     sql = "SELECT id FROM users WHERE NOT admin UNION SELECT user_id FROM choice_versions"
     return {user for (user,) in await restored.read(sql)}
-
-
-async def mask_everybody(restored: Database) -> list[str]:
-    """Gives a rule to each firm that has users and lacks one, and returns those firms."""
-    accounts = Accounts(restored)
-    firms = {fold(firm): firm for (firm,) in await restored.read("SELECT firm FROM users WHERE NOT admin")}
-    for kind, _, name in (rule.partition("/") for rule in await accounts.always_masked()):
-        if kind == "firm":
-            firms.pop(fold(name), None)
-    for firm in firms.values():
-        await accounts.set_always_masked(f"firm/{firm}", True, secrets.token_hex(8))
-    return sorted(firms.values())
 
 
 async def withdraw_waiting(restored: Database) -> int:

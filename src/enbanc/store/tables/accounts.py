@@ -35,6 +35,12 @@ Origin = Literal["operator", "user", "sign_in"]
 MOST_OWN_KEYS = 20
 ALWAYS_MASKED = "always masked/"
 """Followed by `user/ID` or `firm/NAME`, it names a document that is not empty while that rule holds."""
+EVERYBODY = "everybody"
+"""So does this. A restore makes that rule if it may have lost another, and the operator lifts it."""
+RULES_IN_DOUBT = (
+    "A restore may have lost the latest masking rules and revocations, so every request is masked. "
+    "Repeat those, and then run: enbanc users mask --repeated"
+)
 _SHUT_OUT = "shut out/"
 """Followed by her id, it names a document that is not empty while a user may not sign in."""
 
@@ -57,6 +63,7 @@ _RULES = """SELECT d.name AS rule FROM documents AS d WHERE d.name {0} AND lengt
     UNION SELECT i.id FROM inventory AS i
     WHERE i.id {0} AND (i.kind = 'documents') IS TRUE AND length(i.content) > 0"""
 """The inventory repeats each document, so a rule outlasts the loss of either row."""
+_RULE_FOR_ALL = _RULES.format(f"= '{ALWAYS_MASKED}{EVERYBODY}'")
 _FIRM_RULES = f"""SELECT substr(rule, {len(_FIRM_RULE) + 1}) AS ruled
     FROM ({_RULES.format(f"BETWEEN '{ALWAYS_MASKED}f' AND '{ALWAYS_MASKED}g'")}) AS rules
     WHERE rule LIKE '{_FIRM_RULE}%'"""
@@ -241,7 +248,8 @@ class Accounts:
         asked, valid = "IN (SELECT id FROM {batch})", f"{same('id', 'batch.id')} AND {_VALID}"
         rows = await read_whole(
             self._database,
-            f"""SELECT {_KEY}, {_USER}, EXISTS ({_RULES.format(f"= '{_USER_RULE}' || users.id")})
+            f"""SELECT {_KEY}, {_USER}, EXISTS ({_RULE_FOR_ALL})
+                    OR EXISTS ({_RULES.format(f"= '{_USER_RULE}' || users.id")})
                 FROM {_KEYS} WHERE keys.id {asked} AND {_VALID} AND {_NOT_LISTED_AS_REVOKED}
                 UNION ALL SELECT '', '', '', ruled, FALSE, '', NULL, TRUE FROM ({_FIRM_RULES}) AS firms""",
             [
@@ -271,10 +279,13 @@ class Accounts:
         return bool(await self._database.read("SELECT 1 FROM users LIMIT 1"))
 
     async def always_masked(self) -> list[str]:
-        """The rules that hold, as `user/ID` or `firm/NAME`."""
+        """The rules that hold, as `user/ID`, `firm/NAME` or `EVERYBODY`."""
         sql = f"SELECT name FROM documents WHERE name LIKE '{ALWAYS_MASKED}%' AND length(content) > 0"
         rows = await read_whole(self._database, sql, [lost("documents", f"i.id LIKE '{ALWAYS_MASKED}%'")])
         return sorted(name.removeprefix(ALWAYS_MASKED) for (name,) in rows)
+
+    async def is_everybody_masked(self) -> bool:
+        return bool(await self._database.read(_RULE_FOR_ALL))
 
     async def set_always_masked(self, rule: str, always: bool, change: str) -> None:
         """For `user/ID`, or `firm/NAME` in every spelling."""
