@@ -227,6 +227,25 @@ async def test_damage_that_is_met_during_a_check_is_recorded_at_once(
     assert await checking.recorded(rig.store.database) == [str(error)]
 
 
+async def test_of_the_gateways_that_are_due_only_one_checks(rig: Rig) -> None:
+    watches = [damage.DamageWatch(rig.store) for _ in range(4)]
+    for _ in range(2):
+        seen = await rig.store.registry.get(damage.LAST_CHECK)
+        assert sum(await asyncio.gather(*(each._takes_turn(seen) for each in watches))) == 1
+
+
+async def test_a_gateway_tells_of_what_another_has_found(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    for name in "_RECHECK_S", "_CHECK_EVERY_S", "_LEAST_GAP_S":
+        monkeypatch.setattr(damage, name, 0.05)
+    watches = [damage.DamageWatch(rig.store) for _ in range(2)]
+    async with asyncio.TaskGroup() as group:
+        watching = group.create_task(watches[0].watch())
+        await rig.user.create()
+        await rig.store.database.write("DELETE FROM sessions")
+        await until(watches[1].problems)
+        watching.cancel()
+
+
 async def test_a_store_with_no_users_tells_nobody_that_her_key_is_revoked(rig: Rig) -> None:
     stranger = Client(rig.http, rig.url, "enb-unknown")
     await stranger.get("/v1/me", 401)

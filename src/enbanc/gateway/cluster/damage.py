@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import random
+import secrets
 from collections.abc import Sequence
 from typing import NoReturn
 
 import structlog
 
 from enbanc.store import Damaged, Store, Unavailable
+from enbanc.store.backup.stamps import LAST_CHECK
 from enbanc.store.integrity.checking import losses, record, recorded, revise
 
 _CHECK_EVERY_S = 3600.0
@@ -48,17 +50,28 @@ class DamageWatch:
 
     async def watch(self) -> NoReturn:
         """Checks the whole store, so that a loss is found while a copy still holds it."""
-        wait_s = _RECHECK_S
+        wait_s, registry = _RECHECK_S, self._store.registry
         while True:
+            seen = None
+            with contextlib.suppress(Damaged):
+                seen = await registry.get(LAST_CHECK)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(wait_s * random.uniform(0.5, 1)):
                     await self._hurry.wait()
             self._hurry.clear()
             wait_s = _RECHECK_S
             with contextlib.suppress(Unavailable):
-                if not await self._check():
+                is_due = self._met or await self._takes_turn(seen)
+                if not await (self._check() if is_due else self.problems()):
                     wait_s = _CHECK_EVERY_S
             await asyncio.sleep(_LEAST_GAP_S)
+
+    async def _takes_turn(self, seen: bytes | None) -> bool:
+        """Not if another gateway has begun a check since this one saw that mark. It needs no clock."""
+        try:
+            return await self._store.registry.replace(LAST_CHECK, seen, secrets.token_bytes(8))
+        except Damaged:
+            return True
 
     async def _check(self) -> list[str]:
         database = self._store.database

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from cryptography import x509
 
 from enbanc.store.backup.copying import CUT_SHORT, lost_endings
-from enbanc.store.backup.stamps import OWN, document, table_names
+from enbanc.store.backup.stamps import LAST_CHECK, OWN, document, table_names
 from enbanc.store.database import Batch, Reader
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
@@ -36,7 +36,9 @@ class Kind(NamedTuple):
 ENDINGS = Kind("a cancellation or failure", "sessions", "finish_reason IN ('cancelled', 'failed')")
 _INHERITED = ENDINGS._replace(where=f"finish_reason IN {CUT_SHORT}")
 SESSIONS = Kind("a session", "sessions")
-SETTINGS = Kind("a setting", "documents", f"name NOT LIKE 'standing/%' AND name NOT IN {OWN}", "name")
+SETTINGS = Kind(
+    "a setting", "documents", f"name NOT LIKE 'standing/%' AND name NOT IN {(*OWN, LAST_CHECK)}", "name"
+)
 PRECEDENTS = Kind("a precedent", "precedents")
 """A store does drop these, so they tell only where it may never have had them."""
 _ALWAYS = (

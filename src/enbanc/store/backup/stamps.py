@@ -31,6 +31,8 @@ DAMAGE = "damage"
 """What the store was last found to have lost, a line for each."""
 UNREAD = DAMAGE
 """In a backup, the same document names the tables of which rows could not be read."""
+LAST_CHECK = "last check"
+"""A random mark, which a gateway replaces as it begins a check of the whole store."""
 OWN = (CLOSED, TAKEN_AT, COUNTS, MOVE, WHOLE, DAMAGE)
 """The documents that describe one database, and are never copied to another."""
 
