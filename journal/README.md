@@ -145,6 +145,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes, but an asynchronous standby is now [refused too](bug-loss-6-asynchronous-standby.md), and a backup is [one moment](bug-loss-9-backup-is-one-moment.md) |
 | [offsite-single-objects](offsite-single-objects.md) | No single object off site bars every restore (LOSS-65) | Yes |
 | [rules-after-a-restore](rules-after-a-restore.md) | A restore that may have lost a masking rule masks everybody, until the operator says otherwise (LEAK-23) | Yes |
+| [lost-catalogue](lost-catalogue.md) | The check holds PostgreSQL's catalogue against itself (STOP-95), and one gateway runs it | Yes |
 | [page-checksums](page-checksums.md) | A PostgreSQL without checksums of pages is refused (WRONG-100, STOP-91) | Yes |
 | [retention](retention.md) | A session ages by minutes of service, and not by dates | Yes |
 | [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes, with new rules for [rewinds](bug-loss-1-rewind.md), [the leader key](bug-loss-2-leader-key.md), [timelines](bug-loss-3-timelines.md) and [pages](bug-loss-7-blank-page.md) |

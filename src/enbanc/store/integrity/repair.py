@@ -5,11 +5,12 @@ that never change, and the inventory the rest, so no revocation, ending or retir
 """
 
 import contextlib
+import itertools
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from enbanc.store.address import sqlite_path
+from enbanc.store.address import is_replicated, sqlite_path
 from enbanc.store.backup import backups
 from enbanc.store.backup.copying import batch_of
 from enbanc.store.backup.stamps import INSTALLATION, REMOVALS, why_closed
@@ -102,7 +103,10 @@ async def merge(address: str | Path, copy: str | Path | None) -> Merged:
     """`copy` is a full backup or another store. With none, it mends what the store itself still knows."""
     async with existing_store(address) as database:
         if copy is None:
-            for table in set((await _broken_indexes(address)).values()):
+            tables = set((await _broken_indexes(address)).values())
+            if not (sqlite_path(address) or is_replicated(str(address))):  # Its standbys have the page.
+                await catalogue.mend(database, tables)
+            for table in itertools.filterfalse(catalogue.is_system, tables):
                 await database.reindex(table)
         if await checking.recorded(database):  # No check sees that the index of a list lacks a row.
             for table in "sessions", "search_words", "keys", "files", "batches":

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import re
 import time
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
@@ -50,6 +51,8 @@ _DIALECT = {
         FROM information_schema.columns WHERE table_schema = 'enbanc')""",
     "triggers": """(SELECT tgname::text AS name FROM pg_trigger JOIN pg_class AS t ON t.oid = tgrelid
         WHERE t.relnamespace = to_regnamespace('enbanc') AND tgenabled <> 'D')""",
+    "functions": """(SELECT proname::text AS name FROM pg_proc
+        WHERE pronamespace = to_regnamespace('enbanc') AND prosrc <> '')""",  # No index has the last.
     "indexes": "(SELECT indexname::text AS name FROM pg_indexes WHERE schemaname = 'enbanc')",
     "number_sessions_after": "SELECT setval(pg_get_serial_sequence('sessions', 'number'), $1)",
 }
@@ -63,6 +66,10 @@ A standby refuses the first call with a code that says why, and the second only 
 A replicated store that is stopped, since its disks may be old, allows both and refuses the third.
 """
 _STOPPED = "the store has made itself read-only, and `enbanc store status` says why"
+_DAMAGE = "XX001", "XX002", "42883"
+"""A bad page of a table or an index, and a function or operator that is not there."""
+_LOST_FROM_CATALOGUE = re.compile("^cache lookup failed|catalog is missing")
+"""These errors have no code of their own, but are never translated."""
 _FROZEN_S = 5.0
 """The server undoes a transaction whose node has been silent so long, so that its locks hold nobody up."""
 _SLOWEST_BYTES_PER_S = 100_000
@@ -397,7 +404,7 @@ def _judge(error: Exception, repeatable: bool) -> str:
         return reason
     if error.sqlstate == MISMATCH:
         raise Damaged(reason)
-    if error.sqlstate in ("XX001", "XX002"):
+    if error.sqlstate in _DAMAGE or _LOST_FROM_CATALOGUE.search(reason):
         raise Loss("database", reason).error()
     raise (Unavailable if error.sqlstate.startswith(("53", "58")) else StoreError)(reason)
 
