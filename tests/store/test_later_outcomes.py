@@ -91,7 +91,8 @@ async def test_a_store_that_has_lost_keys_still_tells_of_removals(store: Store, 
     await store.accounts.revoke(users[1].id)
     await lose(store, OLD, "keys")
     async with await restored(removals) as new:
-        assert [await new.accounts.authenticate(key) for key in keys] == [users[0], None]
+        ann = msgspec.structs.replace(users[0], always_masked=removals == "record")
+        assert [await new.accounts.authenticate(key) for key in keys] == [ann, None]
 
 
 async def upgraded(*later_hides: str) -> Store:

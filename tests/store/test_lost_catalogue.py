@@ -13,7 +13,7 @@ from tests.store.samples import ROSTER, accepts, append, create, tokens
 from tests.store.server import Server
 from tests.store.test_every_page import blank
 
-pytestmark = [pytest.mark.heavy, pytest.mark.xdist_group("lost catalogue")]
+pytestmark = pytest.mark.heavy
 
 _PAGE = "SELECT pg_relation_filenode(tableoid), (ctid::text::point)[0] FROM {} LIMIT 1"
 _FILL = """DO $$ BEGIN FOR n IN 1..1000 LOOP
