@@ -26,3 +26,5 @@ The fourth row is LEAK-74: the model, and no rule, had let "Engage" go. The chos
 **Cost and limit.** A quarter of such instructions need one click, once for each verb and matter. 33 of 159 passages of contracts get a warning, nearly always needless, as for "Mark Price". A name that opens with one of the 91 verbs, in a sentence like "Give Quillon to pay the rent", still loses that word: those are the 6 above.
 
 **Tests.** `tests/gateway/masking/test_verbs.py`, and in Chromium `test_she_is_told_of_a_hidden_verb_and_releases_it_alone`. Tests that demanded a doubtful verb now demand it after its release.
+
+The testers' script for WRONG-41 demands that "Bar", "Ban" and "Price" be sent unasked, which was the leak, and now fails. A copy that releases the listed words, and demands the same texts, passes.

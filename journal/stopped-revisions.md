@@ -25,3 +25,5 @@ The numbers are from [WRONG-62's trial](bug-wrong-62-added-sentence.md) of 6,370
 **Gain and cost.** The 88 lines of `reach.py` are gone. In 8% of those stops she loses changes that were applied before. "Edit and continue" finishes the revision, and all of them then count.
 
 **Tests.** `test_no_stop_changes_her_clause` stops 18 kinds of revision at every character, and demands her very text. It replaces ten tests that each demanded less of one shape, and two that demanded a strike. `test_copy_export_and_a_further_revision_have_the_same_clause` has the half sentence, in Chromium.
+
+The testers' script for OTHER-11 looked for tracked changes in a revision that was cut off at 30 tokens, and can no longer run. A copy whose models end the revision passes.

@@ -1,4 +1,5 @@
 import asyncio
+import io
 
 import pytest
 
@@ -22,3 +23,11 @@ async def test_one_users_slow_files_hold_up_nobody_else(rig: Rig, monkeypatch: p
         await (await rig.client("Grace")).call("POST", "/v1/documents/text", data=b"quick")
     finish.set()
     await slow
+
+
+async def test_a_file_that_is_too_large_is_not_told_to_shorten_its_prompt(rig: Rig) -> None:
+    error = (await rig.user.call("POST", "/v1/documents/text", 413, data=io.BytesIO(bytes(11 << 20))))[
+        "error"
+    ]
+    assert (error["code"], error["param"]) == ("body_too_large", None)
+    assert "without its pictures" in error["message"]

@@ -162,8 +162,8 @@ async def require_admin(request: web.Request) -> Gateway:
     return request.app[GATEWAY]
 
 
-async def upload(request: web.Request, limit: int) -> bytes:
-    """The body's bytes. They are kept, since the handler may run again."""
+async def upload(request: web.Request, limit: int, advice: str = "") -> bytes:
+    """The body's bytes, kept since the handler may run again. A body with no prompt has its own `advice`."""
     kept: bytes | None = request.get(_BODY)
     if kept is not None:
         return kept
@@ -183,7 +183,8 @@ async def upload(request: web.Request, limit: int) -> bytes:
         raise ApiError(408, "upload_too_slow", f"the body took over {_UPLOAD_S:.0f} s to arrive") from None
     except web.RequestPayloadError:
         raise RequestError("the body's HTTP framing is broken", code="invalid_json") from None
-    raise ApiError(413, "body_too_large", f"the body is over {limit:,} bytes; shorten the prompt", "prompt")
+    message = f"the body is over {limit:,} bytes; {advice or 'shorten the prompt'}"
+    raise ApiError(413, "body_too_large", message, None if advice else "prompt")
 
 
 def drop_body(request: web.Request) -> None:

@@ -17,6 +17,7 @@ from enbanc.gateway.http.replies import reply
 routes = web.RouteTableDef()
 
 _MOST_BYTES = 10 << 20
+_TOO_LARGE = "save the file without its pictures, or copy the clauses that matter"
 _READING_S = 60.0
 _READERS = web.AppKey("readers", asyncio.Semaphore)
 _turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -33,7 +34,7 @@ class DocumentText(msgspec.Struct):
 async def read(request: web.Request) -> web.Response:
     user = await caller(request)
     async with _turns.setdefault(user.id, asyncio.Lock()):
-        content = await upload(request, _MOST_BYTES)
+        content = await upload(request, _MOST_BYTES, _TOO_LARGE)
         async with request.app[_READERS]:
             document = await _text(content)
     if (joined := as_if_published(document.text)) != document.text:
