@@ -133,7 +133,7 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
         pieces, at = [], int(text[:1] == "." and self._ends_in_a_stop(before))
         for found in _PLACEHOLDER[self.rule].finditer(text + after):
             if found.end() <= len(text) and not (self.rule > 1 and _is_prose(found, before)):
-                mask = self._mask(found[0].strip("[]"))
+                mask = self._mask(found[0])
                 pieces += [text[at : found.start()], mask.text if mask else found[0]]
                 at = found.end() + bool(mask and mask.shares_stop and text.startswith(".", found.end()))
         return "".join([*pieces, text[at:]])
@@ -181,13 +181,15 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
             return self.prompt
         return "\n".join([*sorted(self.own_labels()), self.prompt[-CONTEXT:]])
 
-    def _mask(self, label: str) -> Mask | None:
-        return self._masks.get(label) or (self._masks.get(plain_label(label)) if self.rule > 2 else None)
+    def _mask(self, written: str) -> Mask | None:
+        if (label := written.strip("[]")) not in self._masks and self.rule > 2:
+            label = plain_label(label) if written[0] == "[" else label.capitalize()
+        return self._masks.get(label)
 
     def _ends_in_a_stop(self, text: str) -> bool:
         """Whether it ends in the placeholder of a name whose full stop may be the sentence's too."""
         last = _PLACEHOLDER[self.rule].fullmatch(text, text.rfind("[")) if text.endswith("]") else None
-        return bool(last and (mask := self._mask(last[0].strip("[]"))) and mask.shares_stop)
+        return bool(last and (mask := self._mask(last[0])) and mask.shares_stop)
 
     def _loose_labels(self, text: str) -> Iterator[re.Match[str]]:
         for found in _LOOSE.finditer(text) if self.masks else ():

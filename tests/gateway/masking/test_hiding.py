@@ -157,7 +157,9 @@ def test_a_prompts_own_label_never_becomes_a_name(own: str, inherited: list[Mask
     assert Masking(masked, (), masks, Terms(), rule=RULE).reveal("Party 1, [Party 2]") == "Party 1, Acme"
 
 
-@pytest.mark.parametrize("own", ["[party_1]", "[Party1]", "[PARTY#01]", "[party-1_2]", "[party\n\n1]"])
+@pytest.mark.parametrize(
+    "own", ["[party_1]", "[Party1]", "[PARTY#01]", "Party 01", "[party-1_2]", "[party\n\n1]"]
+)
 @pytest.mark.parametrize("layout", ["{} pays Acme or ACME", "Acme or ACME pays {}"])
 def test_a_prompts_own_blank_in_another_spelling_stays_a_blank(own: str, layout: str) -> None:
     [masked], masks, *_ = hide([text := layout.format(own)], FOUND, Terms(), Source(), ordinary)
