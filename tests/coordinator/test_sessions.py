@@ -83,6 +83,22 @@ async def test_tokens_decided_during_a_write_go_into_the_next(desk: Desk) -> Non
     assert await desk.store.sessions.provenance(desk.id) == [Span(0, 3, b"\0\0"), Span(3, 2, b"\0\1")]
 
 
+async def test_each_append_names_the_servers_of_the_token_before_even_across_a_restart(desk: Desk) -> None:
+    await desk.start()
+    moves, befores = [b"\20\21", b"\20\21", b"\20\22", b"\20\22", b"\23\22"], []
+    for at, servers in enumerate(moves):
+        if at == 3:
+            desk.sessions = OwnedSessions()
+            await desk.adopt()
+        desk.decide(at, at + 1, servers)
+        befores += [
+            each.before for each in (await desk.store.ledger.append(desk.sessions.appends())).committed
+        ]
+    assert befores == [b"", *moves[:-1]]
+    spans = await desk.store.sessions.provenance(desk.id)
+    assert [span.servers for span in spans for _ in range(span.count)] == moves
+
+
 async def test_a_stop_string_across_a_restart_cuts_tokens_provenance_and_mass(desk: Desk) -> None:
     await desk.start(stop=("shall pay",))
     desk.decide(0, 2)

@@ -3,11 +3,13 @@
 import asyncio
 import random
 from functools import partial
+from pathlib import Path
 
 import pytest
 
 from enbanc.domain.session import Span
 from enbanc.store import Lease, Store, Unavailable, open_store
+from enbanc.store.backup import backups
 from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.samples import FIRMS, ROSTER, accepts, append, claim, create, expected, tokens
 
@@ -37,6 +39,51 @@ async def test_provenance_joins_equal_neighbours_across_appends(store: Store) ->
     await store.ledger.append([append(session, 0, [7, 8])])
     await store.ledger.append([append(session, 2, [9, 10], servers=bytes([0, 0, 0, 0, 1, 0]))])
     assert await store.sessions.provenance(session.id) == [Span(0, 3, bytes(3)), Span(3, 1, b"\0\1\0")]
+
+
+async def test_high_server_numbers_take_no_more_room_and_outlast_a_backup(
+    store: Store, address: str, tmp_path: Path
+) -> None:
+    sessions, sizes = {top: await create(store) for top in (0, 200)}, {}
+    written = {top: [bytes([top, top // 2 * (at < 201), top]) for at in range(400)] for top in sessions}
+    for at in range(0, 400, 2):
+        batch = [
+            append(
+                session, at, [at, at + 1], servers=b"".join(rows[at : at + 2]), before=rows[at - 1] * (at > 0)
+            )
+            for session, rows in zip(sessions.values(), written.values(), strict=True)
+        ]
+        assert await store.ledger.append(batch) == expected(batch, [])
+    for top, session in sessions.items():
+        sql = """SELECT length(tail) + (SELECT sum(length(data)) FROM pages WHERE session = live.number)
+                 FROM live WHERE id = $1"""
+        [(sizes[top],)] = await store.database.read(sql, session.id)
+    assert sizes[200] < 1.05 * sizes[0]
+    await backups.back_up(address, tmp_path / "backup")
+    await backups.restore(tmp_path / "backup", f"{tmp_path}/restored.db", removals=address)
+    async with await open_store(f"{tmp_path}/restored.db") as restored:
+        for each in store, restored:
+            spans = await each.sessions.provenance(sessions[200].id)
+            assert [span.servers for span in spans for _ in range(span.count)] == written[200]
+            for after in range(0, 400, 33):
+                transcript = await each.sessions.read(sessions[200].id, after)
+                assert (transcript.tokens, transcript.servers) == ([*range(after, 400)], written[200][-1])
+
+
+async def test_provenance_does_not_build_on_an_append_that_was_only_found_to_be_there(
+    store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session, first, second = await create(store), b"\20\21\22", b"\30\31\32"
+    await store.ledger.append([append(session, 0, [7], servers=first)])
+
+    async def lost(*_: object, **__: object) -> None:
+        monkeypatch.undo()
+        raise Unavailable("no answer")
+
+    monkeypatch.setattr(store.database, "write", lost)
+    assert await accepts(store, append(session, 0, [7], servers=second))
+    assert await accepts(store, append(session, 1, [8], servers=second, before=second))
+    assert await store.sessions.provenance(session.id) == [Span(0, 1, first), Span(1, 1, second)]
 
 
 async def test_tokens_without_full_provenance_are_not_saved(store: Store) -> None:

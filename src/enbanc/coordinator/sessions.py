@@ -46,6 +46,8 @@ class _Draft:
     stream: TextStream
     tokens: list[int]
     sent: int
+    before: bytes
+    """The provenance of the last of those."""
     servers: bytearray = field(default_factory=bytearray)
     waiting: bytes | None = None
     """The `servers` of its append, until that goes to the store."""
@@ -116,7 +118,7 @@ class OwnedSessions:
         self.drop([session.id])
         stream = TextStream(panel.tokenizer, session.prompt, session.settings)
         stream.feed(tokens)
-        draft = _Draft(session, panel, started, stream, tokens, len(tokens))
+        draft = _Draft(session, panel, started, stream, tokens, len(tokens), transcript.servers)
         self.held[session.id] = draft
         self.stints.begin(session, panel)
         self._panels.add(panel)
@@ -196,8 +198,10 @@ class OwnedSessions:
                     finish_reason=draft.finish_reason,
                     failure=draft.failure,
                     cached_tokens=cached_tokens,
+                    before=draft.before,
                 )
             )
+            draft.before = draft.waiting[-len(draft.panel.firms) :] or draft.before
             draft.servers.clear()
             draft.dropped = 0.0
             draft.panel.engine.notify(name, Event.STORE_CAUGHT_UP)

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 from enbanc.domain.session import FinishReason, Session
 from enbanc.store.checksums import checked
-from enbanc.store.database import Batch, Database, same
+from enbanc.store.database import Batch, Database, Row, same
 from enbanc.store.errors import Damaged, StoreError, Unavailable
 from enbanc.store.integrity.inventory import apart
 from enbanc.store.sqlite.executor import HAS_MOVED
@@ -55,6 +55,8 @@ class Append(msgspec.Struct, frozen=True):
     failure: str | None = None
     cached_tokens: int = 0
     """Saved only with the session's first tokens."""
+    before: bytes = b""
+    """The stored provenance of the token before `start`, if it is known. It lets these take less room."""
 
 
 class Committed(Append, frozen=True):
@@ -73,6 +75,8 @@ class Ledger:
     def __init__(self, database: Database, sessions: Sessions) -> None:
         self._database = database
         self._sessions = sessions
+        self._presumed: set[str] = set()
+        """The sessions whose last append was only found to be there, and so may be an earlier try's."""
 
     async def leases(self, *, owned: bool = False) -> list[Lease]:
         """Every open session, oldest first, or only those that have an owner."""
@@ -133,12 +137,14 @@ class Ledger:
 
     async def _save(self, sessions: list[str], by_session: dict[str, Append], known: str) -> set[str]:
         appends = [by_session[session] for session in sessions]
-        batch = Batch(_APPEND_COLUMNS, [_row(append) for append in appends])
+        batch = Batch(_APPEND_COLUMNS, [_row(x, x.session not in self._presumed) for x in appends])
         try:
             rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False)
+            self._presumed.difference_update(sessions)
             return {session for (session,) in rows}
         except Unavailable as error:
             structlog.get_logger().warning("commits are waiting for the store", reason=str(error))
+            self._presumed.update(each.session for each in appends if not each.finish_reason)
             return await self._settle(appends, known, batch)
         except StoreError as error:
             if str(error).endswith(HAS_MOVED):  # A sound store has no other reason.
@@ -168,13 +174,14 @@ class Ledger:
             pass
 
 
-_APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, segment {blob}, dropped FLOAT,
-                     finish_reason TEXT, failure TEXT, cached INTEGER"""
+_APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, opening {blob}, segment {blob},
+                     dropped FLOAT, finish_reason TEXT, failure TEXT, cached INTEGER"""
 _AT_EPOCH = "live.id {is_batch_id} AND (live.id = batch.id) IS TRUE AND live.epoch = batch.epoch"
 _AT_START = f"{_AT_EPOCH} AND live.count = batch.start"
 _APPEND = f"""
     UPDATE live SET count = batch.stop,
-                    tail = CAST({checked("live", "tail")} || batch.segment AS {{blob}}),
+                    tail = CAST(coalesce(nullif({checked("live", "tail")}, {{no_bytes}}), batch.opening)
+                                || batch.segment AS {{blob}}),
                     dropped = live.dropped + batch.dropped,
                     finish_reason = batch.finish_reason, failure = batch.failure, cached = batch.cached
     FROM {{batch}} WHERE {_AT_START} AND NOT EXISTS (
@@ -193,13 +200,13 @@ def _reflects(session: Session, append: Append) -> bool:
     )
 
 
-def _row(append: Append) -> tuple[str, int, int, int, bytes, float, str | None, str | None, int]:
+def _row(append: Append, knows_before: bool) -> Row:
     return (
         append.session,
         append.epoch,
         append.start,
         append.start + len(append.tokens),
-        segments.pack(append.tokens, append.servers),
+        *segments.pack_after(append.before if knows_before else b"", append.tokens, append.servers),
         float(append.dropped),
         append.finish_reason,
         append.failure,
