@@ -7,6 +7,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from enbanc.domain.session import Session
@@ -177,7 +178,7 @@ async def test_a_lost_user_stops_no_backup_and_needs_none(store: Store, address:
     await backups.back_up(address, tmp_path / "record", removals_only=True)
     await backups.restore(tmp_path / "backup", new, removals=str(tmp_path / "record"))
     async with await open_store(new) as restored:
-        assert await restored.accounts.authenticate(key) == user
+        assert await restored.accounts.authenticate(key) == msgspec.structs.replace(user, always_masked=True)
     assert await repair.merge(address, None) == (1, [])
     assert await store.accounts.authenticate(key) == user
 
