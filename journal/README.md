@@ -129,7 +129,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [respelt-placeholders](respelt-placeholders.md) | A known placeholder in another spelling is put back if it has brackets, and else pointed out | Yes |
 | [escapes](escapes.md) | A text is searched after each layer of escapes, and without each kind | Yes |
 | [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
-| [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Yes. It replaces the clocks and copies of many `bug-leak` entries |
+| [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Its versions. They replace the clocks and copies of many `bug-leak` entries |
+| [lasting-hides](lasting-hides.md) | A Hide belongs to a matter, or to no matter, and no deletion touches it | Yes. It replaces families, origins and holders |
 | [names-and-nothing-else](names-and-nothing-else.md) | A first word stays out of a name only if it is surely a verb, and a party has one number | Yes |
 | [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
 | [markdown-subset](markdown-subset.md) | Markdown is a stated subset | Yes |

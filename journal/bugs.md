@@ -8,6 +8,7 @@ The records describe 0.3.0, and so do the words "open" and "partly fixed" in the
 | Bugs about | Are now prevented by |
 | --- | --- |
 | The order of a Hide and a release | [choice-versions](choice-versions.md) |
+| A Hide that a deletion ended, or that missed a related draft | [lasting-hides](lasting-hides.md) |
 | Sign-in and the next person at a browser | [fresh-logins](fresh-logins.md), as far as they can be |
 | Styles and tags in Markdown | [markdown-subset](markdown-subset.md) |
 | Blank pages and lost rows | [inventory](inventory.md) and [archive](archive.md) |

@@ -152,7 +152,7 @@ async def test_hides_come_back_only_from_a_copy_that_has_the_last(rig: Rig, tmp_
     await rig.user.create(**asked, mask=True)
 
 
-async def test_references_that_a_stray_statement_removes_take_no_hide_with_them(
+async def test_entries_that_a_stray_statement_removes_take_no_hide_with_them(
     rig: Rig, tmp_path: Path
 ) -> None:
     """Unlike a disk's loss, such a statement fires triggers."""
@@ -160,7 +160,7 @@ async def test_references_that_a_stray_statement_removes_take_no_hide_with_them(
     await rig.user.create("The heron", matter="Nest", mask={"hide": ["heron"]})
     reads = [(rig.user, "/v1/masks", {"prompt": "The heron pays", **place}) for place in places]
     right = await answers(reads)
-    await rig.store.database.write("DELETE FROM session_scopes")
+    await rig.store.database.write("DELETE FROM inventory WHERE kind = 'scopes'")
     assert await answers(reads) == right
     assert await repair.merge(tmp_path / "store.db", None) == (2, [])
     assert await answers(reads) == right

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import subprocess
 import sys
 from collections.abc import AsyncIterator
@@ -11,11 +12,12 @@ import pytest
 
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store.backup import backups
-from enbanc.store.backup.undeleting import Obstacle, Selection
+from enbanc.store.backup.undeleting import Selection
 from enbanc.store.tables import forgotten
 from tests.gateway.batches.desk import ANSWER, Desk, line
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Client, Rig, until
+from tests.store.harm import lose
 from tests.store.test_undelete import undelete
 
 RULES = "/v1/admin/masking"
@@ -41,7 +43,7 @@ async def again(user: Client, rig: Rig) -> Client:
     return Client(rig.http, rig.url, await rig.store.accounts.add_key((await user.get("/v1/me"))["id"]))
 
 
-@pytest.mark.parametrize("removals", ["record", OLD, None])
+@pytest.mark.parametrize("removals", ["record", None])
 async def test_nothing_goes_out_on_forgotten_choices_until_she_is_told(
     rig: Rig, tokenizer: Tokenizer, monkeypatch: pytest.MonkeyPatch, removals: str | None
 ) -> None:
@@ -56,9 +58,7 @@ async def test_nothing_goes_out_on_forgotten_choices_until_she_is_told(
             assert "may be forgotten" in refusal["error"]["message"]
         assert len(await new.store.database.read("SELECT 1 FROM sessions")) == 1
         await ada.create(**ASKED, mask={"hide": ["heron"]})
-        await (await again(bob, new)).call(
-            "POST", "/v1/sessions", 201 if removals == OLD else 400, json=ASKED
-        )
+        await (await again(bob, new)).call("POST", "/v1/sessions", 400, json=ASKED)
 
 
 async def test_she_is_told_though_her_hide_is_later_than_the_record(rig: Rig, tokenizer: Tokenizer) -> None:
@@ -69,14 +69,41 @@ async def test_she_is_told_though_her_hide_is_later_than_the_record(rig: Rig, to
         await (await again(rig.user, new)).call("POST", "/v1/sessions", 400, json=ASKED)
 
 
-async def test_she_is_told_of_a_lost_hide_in_a_continuation_with_no_matter(
-    rig: Rig, tokenizer: Tokenizer
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("matter", ["", "Nest"])
+async def test_a_later_hide_comes_from_the_old_store_or_else_she_is_told(
+    rig: Rig, tokenizer: Tokenizer, matter: str, is_lost: bool
 ) -> None:
-    asked = {"prompt": "The heron pays", "parent": await rig.user.create("The heron")}
+    asked = {"prompt": "The heron pays", "matter": matter, "mask": True}
     await backups.back_up(OLD, BACKUP)
-    await rig.user.create(**asked, mask={"hide": ["heron"]})
+    await rig.user.create(**asked | {"mask": {"hide": ["heron"]}})
+    if is_lost:
+        await lose(rig.store, OLD, "scopes")
     async with restored(tokenizer, OLD) as new:
-        await (await again(rig.user, new)).call("POST", "/v1/sessions", 400, json=asked)
+        answer = await (await again(rig.user, new)).call(
+            "POST", "/v1/sessions", 400 if is_lost else 201, json=asked
+        )
+    assert (
+        "may be forgotten" in answer["error"]["message"]
+        if is_lost
+        else "heron" not in answer["masking"]["prompt"]
+    )
+
+
+@pytest.mark.parametrize("removals", ["record", OLD])
+async def test_a_restore_repeats_an_erasure_of_choices(rig: Rig, tokenizer: Tokenizer, removals: str) -> None:
+    await rig.user.create(**ASKED, mask={"hide": ["heron"], "release": ["pays"]})
+    seen = (await rig.user.get("/v1/choices"))["version"]
+    for matter in "Nest", "":
+        await rig.user.create(matter=matter, mask={"hide": ["stork"]})
+    await backups.back_up(OLD, BACKUP)
+    await rig.user.call("DELETE", f"/v1/choices?matter=Nest&seen={seen}")
+    async with restored(tokenizer, removals) as new:
+        ada = await again(rig.user, new)
+        for matter in "Nest", "":
+            chosen = await ada.get("/v1/choices", matter=matter)
+            assert (chosen["hide"], chosen["release"]) == (["stork"], [])
+    assert not re.search(rb"heron|stork|Nest", await asyncio.to_thread(Path("record").read_bytes))
 
 
 @pytest.mark.parametrize("removals", [None, "earlier record", "earlier backup", OLD])
@@ -116,7 +143,7 @@ async def test_a_waiting_session_is_not_sent_if_nothing_knows_whether_it_was_wit
     rig: Rig, tokenizer: Tokenizer, removals: str | None, ending: str | None
 ) -> None:
     running, clear, masked = [
-        await rig.user.create(prompt="The heron pays", mask=mask)
+        await rig.user.create(prompt="The heron pays", mask=mask, matter="Nest" * bool(mask))
         for mask in (False, False, {"hide": ["pays"]})
     ]
     await rig.puppet.commit(running, rig.spell("rent"))
@@ -137,34 +164,20 @@ async def test_a_restore_says_how_many_sessions_it_failed(rig: Rig) -> None:
     assert "every request is masked" in said
 
 
-async def test_a_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(rig: Rig) -> None:
-    first = await rig.user.create("The heron")
+@pytest.mark.parametrize(("matter", "hidden_in"), [("", ""), ("Nest", ""), ("Nest", "Nest")])
+async def test_an_undeleted_draft_heeds_a_hide_that_its_copy_lacks(
+    rig: Rig, matter: str, hidden_in: str
+) -> None:
+    first, alternative = [await rig.user.create("The heron", mask=True, matter=matter) for _ in range(2)]
     await backups.back_up(OLD, BACKUP)
-    for name in await rig.user.create("The heron pays", parent=first, mask={"hide": ["heron"]}), first:
-        await rig.user.call("DELETE", f"/v1/sessions/{name}")
-    assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
-
-
-@pytest.mark.parametrize("matter", ["", "Nest"])
-async def test_a_draft_stays_deleted_if_its_kin_hid_a_term_later(rig: Rig, matter: str) -> None:
-    first, alternative = [await rig.user.create("The heron", mask=True) for _ in range(2)]
-    await rig.user.create("The heron pays", parent=first, mask=True, matter=matter)
-    if matter:
-        first = await rig.user.create("The heron repairs", parent=first, mask=True, matter=matter)
-    await backups.back_up(OLD, BACKUP)
-    hiding = await rig.user.create("The heron pays", parent=alternative, mask={"hide": ["heron"]})
+    hiding = await rig.user.create(
+        "The heron pays", parent=alternative, matter=hidden_in, mask={"hide": ["heron"]}
+    )
     for name in hiding, alternative, first:
         await rig.user.call("DELETE", f"/v1/sessions/{name}")
-    assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
-
-
-async def test_a_matters_first_draft_stays_deleted_if_its_continuation_hid_a_term_later(rig: Rig) -> None:
-    first, _ = [await rig.user.create(f"The heron {x}", mask=True, matter="Nest") for x in ("pays", "goes")]
-    await backups.back_up(OLD, BACKUP)
-    hiding = await rig.user.create("The heron repairs", parent=first, mask={"hide": ["heron"]})
-    for name in hiding, first:
-        await rig.user.call("DELETE", f"/v1/sessions/{name}")
-    assert await undelete(OLD, BACKUP, Selection([first])) == {first: Obstacle.LATER_HIDES}
+    assert await undelete(OLD, BACKUP, Selection([first])) == {first: True}
+    asked = {"prompt": "The heron pays", "parent": first, "matter": matter}
+    assert (await rig.user.call("POST", "/v1/masks", json=asked))["prompt"] == "The [Name 1] pays"
 
 
 async def test_a_batch_that_had_completed_finishes_its_started_lines(rig: Rig, tokenizer: Tokenizer) -> None:

@@ -1,10 +1,12 @@
 """The gateway's own part of a session's account, and who may read it."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
 from enbanc.domain.timing import Timing
+from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.masker import Masker
 from enbanc.store.tables.timings import Addition
 from tests.gateway.rig import Rig
@@ -16,7 +18,8 @@ async def causes(rig: Rig, session: str) -> dict[str, float]:
 
 
 async def test_the_search_for_names_is_counted(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Masker, "detect", lambda *_, **__: asyncio.sleep(0.3))
+    monkeypatch.setattr(Masker, "detect", lambda *_, **__: asyncio.sleep(0.3, ({}, [0])))
+    monkeypatch.setattr(Detector, "ordinary", AsyncMock(return_value=str.islower))
     masked, plain = await rig.user.create(mask=True), await rig.user.create()
     assert (await causes(rig, masked))["masking"] > 0.29
     assert "masking" not in await causes(rig, plain)

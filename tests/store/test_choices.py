@@ -15,7 +15,6 @@ from enbanc.gateway.cluster.isolation import Isolation
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.openai import routes
 from enbanc.models.standins import standin_tokenizer
-from enbanc.store.tables.families import is_origin
 from tests.gateway.conftest import rig_on
 from tests.gateway.rig import Rig
 
@@ -46,7 +45,7 @@ async def test_a_release_takes_back_only_the_hides_that_she_had_seen(rig: Rig, m
     session = await rig.user.get(f"/v1/sessions/{await rig.user.create(PROMPT, mask=chosen, **place)}")
     assert session["masking"]["prompt"] == "The [Name 2] met the elk and the [Name 3]"
     assert await sent(rig, matter=matter, parent=session["id"]) == session["masking"]["prompt"]
-    elk = "elk" if matter else "[Name 1]"
+    elk = "elk" if matter else "[Name 1]"  # The parent masked it.
     assert await sent(rig, **place) == f"The [Name 2] met the {elk} and the [Name 3]"
 
 
@@ -60,8 +59,6 @@ async def test_a_release_with_no_matter_holds_only_down_its_own_line(
     for _ in range(3):
         turn = await rig.user.create(text, parent=turn, mask=await rig.user.releasing("elk", "$900"))
     assert await sent(rig, prompt=text, parent=turn) == text
-    families = [each for each in (await rig.store.scopes.of([turn]))[turn] if not is_origin(each)]
-    assert len(families) == 2, "a repeated release used up more scopes"
     for parent in first, sibling:
         assert await sent(rig, prompt=text, parent=parent) == "the [Name 1] costs [Amount 1]"
     await rig.user.create(text, parent=sibling, mask={"hide": ["elk"]})
@@ -110,7 +107,7 @@ async def test_a_hide_that_lands_while_a_release_waits_stands(
     [
         ["DELETE FROM scopes"],
         ["DELETE FROM terms"],
-        ["DELETE FROM session_scopes", "DELETE FROM scopes", "DELETE FROM choice_versions"],
+        ["DELETE FROM inventory WHERE kind = 'scopes'", "DELETE FROM scopes", "DELETE FROM choice_versions"],
         ["UPDATE scopes SET revision = revision - 1, choices = {no_bytes}"],
     ],
 )
@@ -121,7 +118,7 @@ async def test_lost_rows_are_an_error_and_no_forgotten_hide(
     parent = await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["elk"]})
     places = [{"matter": "SALE"}, {"parent": parent}]
     if "terms" not in loss[0]:
-        places.append({"parent": await rig.user.create(PROMPT, mask={"hide": ["kite"]})})
+        places += [{"parent": await rig.user.create(PROMPT, mask={"hide": ["kite"]})}, {}]
     for sql in loss:
         await rig.store.database.write(sql)
     await rig.user.create(PROMPT, matter="Sale", mask=False)  # It must not start the matter anew.
@@ -242,13 +239,14 @@ async def test_a_release_holds_however_often_the_term_was_hidden(rig: Rig, hides
     assert "elk" in await sent(rig, matter="Sale", parent=first)
 
 
-async def test_a_release_holds_against_an_old_copy_of_a_hide_outside_its_matter(rig: Rig) -> None:
+async def test_a_draft_outside_its_matter_keeps_no_copy_of_a_hide(rig: Rig) -> None:
     hide = partial(rig.user.create, PROMPT, matter="Sale", mask={"hide": ["elk"]})
     outside = await rig.user.create(PROMPT, parent=await hide())
     for _ in range(32):
         await hide()
     await rig.user.create(PROMPT, matter="Sale", mask=await rig.user.releasing("elk"))
-    assert "elk" in await sent(rig, matter="Sale", parent=outside)
+    assert "elk" not in await sent(rig, matter="Sale", parent=outside)  # That draft masked it.
+    assert "elk" in await sent(rig, matter="Sale", parent=outside, mask={"release": ["elk"]})
 
 
 async def test_a_matter_with_many_hides_does_not_release_one_that_it_never_saw(rig: Rig) -> None:

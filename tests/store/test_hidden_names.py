@@ -15,7 +15,7 @@ from enbanc.gateway.starting.token_cache import TokenCache
 from enbanc.store import Store, StoreError, Unavailable
 from enbanc.store.backup import backups
 from enbanc.wire.feed import Cancel
-from tests.gateway.batches.desk import RESPONSES, line
+from tests.gateway.batches.desk import line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.rig import Client, until
 from tests.store.test_terms import is_all_erased
@@ -161,11 +161,12 @@ async def test_a_quoted_answer_brings_no_release_along(office: Office, by: str) 
 async def test_a_release_in_a_continuation_holds_for_that_line(office: Office, matter: str) -> None:
     parent = await office.user.create(FULL, matter=matter, mask=True)
     child = await office.user.create(FULL, matter="Sale", parent=parent, mask={"release": [NAME]})
-    for source in parent, child, None:
+    for source in child, None:
         assert await office.sent(FULL, matter="Sale", parent=source, mask=True) == FULL
+    assert await office.sent(FULL, matter="Sale", parent=parent) == "[Party 1] is insolvent"
 
 
-async def test_a_prefills_hide_outlasts_it_until_she_deletes_the_matters_drafts(
+async def test_a_prefills_hide_outlasts_it_until_she_erases_the_matters_choices(
     office: Office, address: str, tmp_path: Path
 ) -> None:
     store = office.rig.store
@@ -186,110 +187,23 @@ async def test_a_prefills_hide_outlasts_it_until_she_deletes_the_matters_drafts(
             draft = await each.user.create("The elk and the kite", matter="Sale", mask=True)
             assert await each.got(draft) == "The [Name 1] and the [Name 2]"
             await each.delete(draft)
+            await each.erase("Sale")
             assert await is_all_erased(each.rig.store)
-
-
-async def test_with_no_matter_a_prefills_hide_lasts_as_long_as_its_sources(office: Office) -> None:
-    store, create = office.rig.store, office.user.create
-    first, second, unrelated = [await create(text, mask=True) for text in ("One", "Two", "Three")]
-    prefill = await office.prefill(ELK, parent=first, mask_like=second, mask={"hide": ["elk"]})
-    await store.sessions.cancel(prefill)
-    await store.uptime.advance(65)
-    await retention.expire(store)
-    for gone in unrelated, first:
-        await office.delete(gone)
-        preview = await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": second})
-        assert preview["prompt"] == "The [Name 1] deal"
-    await office.delete(second)
-    assert await is_all_erased(store)
-
-
-async def test_a_prefills_hide_goes_with_two_sources_that_are_deleted_at_once(
-    office: Office, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    sessions, both = office.rig.store.sessions, asyncio.Barrier(2)
-    first, second = [await office.user.create(text, mask=True) for text in ("One", "Two")]
-    await office.prefill(ELK, parent=first, mask_like=second, mask={"hide": ["elk"]})
-    real = type(sessions).going_with
-
-    async def together(*arguments: Any) -> list[str]:
-        found = await real(*arguments)
-        await both.wait()
-        return found
-
-    monkeypatch.setattr(type(sessions), "going_with", together)
-    await asyncio.gather(office.delete(first), office.delete(second))
-    assert await is_all_erased(office.rig.store)
 
 
 async def test_a_prefill_that_lands_during_its_sources_deletion_goes_too(
     office: Office, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     sessions, draft = office.rig.store.sessions, await office.user.create(FULL, matter="Sale", mask=True)
-    real = type(sessions).going_with
+    delete, late = sessions.delete, []
 
-    async def overtaken(*arguments: Any) -> list[str]:
-        found = await real(*arguments)
-        await office.prefill(FULL, matter="Sale", mask_like=draft)
-        return found
+    async def overtaken(session: str) -> bool:
+        late.extend([await office.prefill(FULL, matter="Sale", mask_like=draft)] if session == draft else [])
+        return await delete(session)
 
-    monkeypatch.setattr(type(sessions), "going_with", overtaken)
+    monkeypatch.setattr(sessions, "delete", overtaken)
     await office.delete(draft)
-    assert await is_all_erased(office.rig.store)
-
-
-async def test_a_holder_that_a_fault_strands_goes_unaided(office: Office) -> None:
-    store = office.rig.store
-    first, second = [await office.user.create(text, mask=True) for text in ("One", "Two")]
-    await store.sessions.cancel(
-        prefill := await office.prefill(ELK, parent=first, mask_like=second, mask={"hide": ["elk"]})
-    )
-    for gone in prefill, first:  # Each deletion's write, and nothing around it
-        await store.sessions.delete(gone)
-    await retention.expire(store)
-    preview = await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": second})
-    assert preview["prompt"] == "The [Name 1] deal"
-    await store.sessions.delete(second)
-    await retention.expire(store)
-    assert await is_all_erased(store)
-
-
-@one_database
-async def test_a_holder_outlasts_an_expired_prefill_but_keeps_no_matter_alive(office: Office) -> None:
-    store, release = office.rig.store, {"release": [NAME]}
-    draft = await office.user.create(ELK)
-    source = await office.prefill(FULL, parent=draft, matter="Lease", mask=release)
-    for prefill in source, await office.prefill(ELK, mask_like=source, mask={"hide": ["elk"]}):
-        await store.sessions.cancel(prefill)
-    await store.uptime.advance(65)
-    await retention.expire(store)
-    assert "elk" not in await office.sent(ELK, parent=draft)
-    assert NAME not in await office.sent(FULL, matter="Lease", mask=True)
-
-
-async def test_a_failed_lines_hide_goes_with_its_source(office: Office) -> None:
-    await office.write([draft := await office.respond("Hi", matter="Lease", max_output_tokens=2)])
-    fields = {"input": ELK, "previous_response_id": draft, "mask": {"hide": ["elk"]}, "temperature": 9}
-    await office.run([line("a", RESPONSES, **fields)], RESPONSES)
-    assert (
-        "elk"
-        not in (await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": draft}))["prompt"]
-    )
-    await office.delete(draft)
-    assert await is_all_erased(office.rig.store)
-
-
-async def test_a_result_file_takes_the_holders_of_its_drafts_along(office: Office) -> None:
-    await office.rig.store.sessions.cancel(await office.prefill(ELK, **HIDING))
-    batch = await office.run([line("a", matter="Sale"), line("b")])
-    one, other = [x["response"]["body"]["id"] for x in await office.records(batch.output_file_id)]
-    await office.prefill(ELK, parent=one, mask_like=other, mask={"hide": ["kite"]})
-    await office.user.call("DELETE", f"/v1/files/{batch.output_file_id}")
-    assert await is_all_erased(office.rig.store)
-
-
-async def test_a_prefill_that_she_deletes_takes_its_hide_along(office: Office) -> None:
-    await office.delete(await office.prefill(ELK, **HIDING))
+    assert await sessions.get(late[0]) is None
     assert await is_all_erased(office.rig.store)
 
 
@@ -308,13 +222,16 @@ async def test_a_failed_lines_hide_holds_for_the_later_lines(office: Office, fau
     assert await office.got(written["response"]["body"]["id"]) == "The [Name 1] deal"
     for file in batch.output_file_id, batch.error_file_id:
         await office.user.call("DELETE", f"/v1/files/{file}")
-    assert await is_all_erased(office.rig.store)
+    assert await office.sent(ELK, matter="Sale") == "The [Name 1] deal"
 
 
 @one_database
 @pytest.mark.parametrize(
     ("first", "barred"),
-    [(line("a", matter="Sale", mask={"hide": "elk"}), ["b"]), (line("a", **HIDING)[:-3] + b"\n", ["b", "c"])],
+    [
+        (line("a", matter="Sale", mask={"hide": "elk"}), ["b"]),
+        (line("a", **HIDING)[:-3] + b"\n", ["b", "c", "d"]),
+    ],
     ids=["bad mask", "bad JSON"],
 )
 async def test_a_hide_that_cannot_be_kept_bars_the_lines_that_may_need_it(
@@ -379,7 +296,7 @@ async def test_the_write_that_saves_a_hide_withdraws_all_that_waits_by_then(offi
 
 
 @pytest.mark.parametrize("mask", [None, True])
-async def test_a_request_that_is_overtaken_by_the_first_hide_of_its_kin_heeds_it(
+async def test_a_continuation_that_is_overtaken_by_her_first_hide_with_no_matter_heeds_it(
     office: Office, mask: bool | None
 ) -> None:
     root = await office.user.create(ELK)

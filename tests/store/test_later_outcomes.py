@@ -9,7 +9,7 @@ import pytest
 
 from enbanc.store import Store, StoreError, open_store
 from enbanc.store.backup import backups, copying, filling
-from enbanc.store.backup.undeleting import Obstacle, Selection, undeleting
+from enbanc.store.backup.undeleting import Selection, undeleting
 from enbanc.store.database import closing
 from enbanc.store.integrity import repair
 from enbanc.store.migrations import MIGRATIONS
@@ -37,8 +37,13 @@ async def restored(removals: str = "record") -> Store:
     return await open_store(NEW)
 
 
-async def undelete() -> None:
-    async with undeleting(OLD, str(BACKUP)) as undeleter:
+async def hidden(store: Store) -> set[str]:
+    choices = (await store.scopes.read("ann", [NEST])).scopes[NEST].choices
+    return {term for each in choices if each.hidden_at for term in each.spellings}
+
+
+async def undelete(address: str = OLD, copy: str = str(BACKUP)) -> None:
+    async with undeleting(address, copy) as undeleter:
         for each in await undeleter.find(ANN):
             assert await undeleter.bring_back(each)
 
@@ -117,24 +122,26 @@ async def test_no_repair_takes_a_converted_copy_for_the_latest(address: str) -> 
 
 
 @pytest.mark.parametrize("copy", [str(BACKUP), "restored.db"])
-async def test_no_undelete_trusts_the_counts_of_a_converted_copy(address: str, copy: str) -> None:
+async def test_an_undelete_from_a_converted_copy_keeps_a_later_hide(address: str, copy: str) -> None:
     async with await upgraded("heron") as store:
         await store.sessions.delete("first")
     await backups.restore(BACKUP, "restored.db", removals=None)
-    async with undeleting(address, copy) as undeleter:
-        assert [each.obstacle for each in await undeleter.find(ANN)] == [Obstacle.LATER_HIDES]
+    await undelete(address, copy)
+    async with await open_store(address) as store:
+        assert await store.sessions.get("first") and await hidden(store) == {"heron"}
 
 
-async def test_no_undelete_trusts_the_counts_of_an_abandoned_history(store: Store) -> None:
+async def test_an_undelete_from_an_abandoned_history_keeps_the_hides_of_both(store: Store) -> None:
     first = await hide(store, "kite")
     await backups.back_up(OLD, BACKUP)
     await hide(store, "kite", "stork")
     await backups.back_up(OLD, Path("abandoned"))
     await backups.restore(BACKUP, NEW, removals=None)
-    async with await open_store(NEW) as new, undeleting(NEW, "abandoned") as undeleter:
+    async with await open_store(NEW) as new:
         for session in first, await hide(new, "kite", "heron"):
             await new.sessions.delete(session)
-        assert [each.obstacle for each in await undeleter.find(ANN)] == [Obstacle.LATER_HIDES]
+        await undelete(NEW, "abandoned")
+        assert await hidden(new) == {"kite", "stork", "heron"}
 
 
 async def test_an_undelete_heeds_a_hide_that_came_after_it_looked(store: Store) -> None:
@@ -144,8 +151,8 @@ async def test_an_undelete_heeds_a_hide_that_came_after_it_looked(store: Store) 
     async with undeleting(OLD, str(BACKUP)) as undeleter:
         [found] = await undeleter.find(ANN)
         await store.sessions.delete(await hide(store, "heron"))
-        assert (found.obstacle, await undeleter.bring_back(found)) == (None, False)
-    assert await store.sessions.get(first) is None
+        assert (found.obstacle, await undeleter.bring_back(found)) == (None, True)
+    assert await hidden(store) == {"kite", "heron"}
 
 
 async def test_an_undelete_lowers_no_revision(address: str) -> None:

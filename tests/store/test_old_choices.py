@@ -1,6 +1,7 @@
-"""What schemas 5 and 6 stored of her choices, after the conversion to scopes."""
+"""What earlier schemas stored of her choices, after their conversion."""
 
 import json
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -9,13 +10,15 @@ import pytest
 from enbanc.domain.masks import Terms
 from enbanc.domain.spelling import term_key
 from enbanc.gateway.masking.choices import Choices
-from enbanc.store import Store
+from enbanc.store import Damaged, Store
+from enbanc.store.backup import backups
+from enbanc.store.integrity import repair
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.scopes import _unstamped
 from enbanc.store.opening import connect
 from enbanc.store.schema import migrate
-from enbanc.store.tables.scopes import matter_key
-from tests.store.test_terms import is_all_erased, scope
+from enbanc.store.tables.scopes import NEW, NO_MATTER, Choice, matter_key
+from tests.store.test_terms import forget_names, is_all_erased, scope
 
 SALE = matter_key("Sale")
 
@@ -29,13 +32,16 @@ async def add(store: Store, session: str, label: str, **request: Any) -> None:
 
 
 async def in_force(store: Store, session: str) -> Terms:
-    """For a continuation with no matter."""
-    theirs = (await store.scopes.of([session]))[session]
-    read = await store.scopes.read("ann", theirs)
-    choices = Choices((), {name: read.scopes[name].choices for name in theirs})
-    keys = {term_key(each.spellings[0]) for its in read.scopes.values() for each in its.choices}
-    terms = choices.terms(keys)
+    """For a continuation in its matter."""
+    own, *_ = [*(await store.scopes.of([session]))[session], NO_MATTER]
+    read = (await store.scopes.read("ann", {own, NO_MATTER})).scopes
+    choices = Choices(read[own].choices, {NO_MATTER: read[NO_MATTER].choices})
+    terms = choices.terms({term_key(each) for each in choices.hidden()})
     return Terms(tuple(sorted(terms.hide)), tuple(sorted(terms.release)))
+
+
+async def of_no_matter(store: Store) -> set[str]:
+    return set(Choices((await store.scopes.read("ann", [NO_MATTER])).scopes[NO_MATTER].choices, {}).hidden())
 
 
 async def test_where_the_terms_of_two_labels_merge_hide_wins(address: str) -> None:
@@ -56,12 +62,17 @@ async def test_where_the_terms_of_two_labels_merge_hide_wins(address: str) -> No
         ]:
             await database.write("INSERT INTO terms VALUES ('ann', $1, $2, $3, $4)", *row)
         await migrate(database)
-        assert await in_force(store, "sale") == Terms(("Heron", "Zoë Roe"), ("elk",))
-        assert await in_force(store, "forgetful") == Terms(("Elk", "Heron", "Zoë Roe"))
-        assert await in_force(store, "alone") == Terms(("o'$1{x}",), ("$9",))
+        assert Choices((await scope(store, "sale")).choices, {}).terms(()) == Terms(
+            ("Heron", "Zoë Roe"), ("elk",)
+        )
+        assert await in_force(store, "forgetful") == Terms(("Elk", "Heron", "Zoë Roe", "o'$1{x}"))
+        assert await of_no_matter(store) == {"Elk", "o'$1{x}"}
         assert (await scope(store, "SALE")).detected == {"Acme": "Party"}
         for session in "Sale", "sale", "alone", "forgetful":
             await store.sessions.delete(session)
+        await forget_names(store)
+        for each in await store.scopes.with_choices("ann"):
+            await store.scopes.erase("ann", each, 1)
         assert await is_all_erased(store)
 
 
@@ -93,6 +104,38 @@ async def test_only_a_hide_that_was_surely_taken_back_is_released(address: str, 
             row = SALE if keyed else "Sale", str(number), term, kind, json.dumps(stamps)
             await database.write("INSERT INTO terms VALUES ('ann', $1, $2, $3, $4, $5)", *row)
         await migrate(database)
-        assert await in_force(store, "plain") == Terms(("heron", "kite"), ("ELK", "owl"))
+        assert Choices((await scope(store, "Sale")).choices, {}).terms(()) == Terms(
+            ("kite", "heron"), ("ELK", "owl")
+        )
         assert await in_force(store, "child") == Terms(("heron", "ibis", "kite", "owl"), ("ELK",))
         assert (await store.scopes.read("ann", [])).version == 1
+
+
+@pytest.mark.parametrize("loss", [None, "scopes", "scopes and its entry"])
+async def test_a_family_that_schema_8_had_lost_is_not_passed_over(
+    address: str, tmp_path: Path, loss: str | None
+) -> None:
+    async with Store(database := connect(address)) as store:
+        await migrate(database, MIGRATIONS[:8])
+        for revision, term in enumerate(("elk", "kite"), 1):
+            content = msgspec.msgpack.encode([Choice((term,), NEW), Choice((f"free {term}",))])
+            sql = (
+                "INSERT INTO scopes (user_id, scope, revision, names, choices) VALUES ('ann', $1, $2, 0, $3)"
+            )
+            await database.write(sql, term, revision, content)
+            await database.write("INSERT INTO session_scopes VALUES ($1, $1, 'ann', $2)", term, revision)
+        await backups.back_up(address, tmp_path / "backup")
+        if loss:
+            await database.write("DELETE FROM scopes WHERE scope = 'elk'")
+        if loss == "scopes and its entry":
+            await database.write("DELETE FROM inventory WHERE id = 'ann elk'")
+        await migrate(database)
+        if loss:
+            with pytest.raises(Damaged):
+                await of_no_matter(store)
+            assert await repair.merge(address, tmp_path / "backup") == (1, [])
+        assert (await store.scopes.read("ann", [NO_MATTER])).scopes[NO_MATTER].choices == (
+            Choice(("elk",), 1),
+            Choice(("kite",), 2),
+        )
+        assert await repair.check(address) == []

@@ -33,7 +33,7 @@ from enbanc.store.opening import connect
 from enbanc.store.schema import migrate, version
 from enbanc.store.sqlite.database import SqliteDatabase, _Child
 from enbanc.store.sqlite.executor import Connection
-from enbanc.store.tables.scopes import choices_in
+from enbanc.store.tables.scopes import choices_in, matter_key
 from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
 from enbanc.wire.identity.certificates import Root
 from enbanc.wire.identity.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
@@ -238,6 +238,8 @@ async def test_a_restored_store_replaces_no_backup_with_a_term_that_it_lacks(
     await old.sessions.delete(sale)
     await backups.back_up("old.db", Path("record"), removals_only=True)
     await backups.restore(Path("monday"), address, removals="record")
+    async with await open_store(address) as restored:
+        await restored.scopes.erase("ann", matter_key("Sale"), 2)
     await backups.back_up(address, Path("tuesday"))
     with pytest.raises(StoreError, match="has lost a term"):
         await backups.back_up(address, Path("wednesday"))
@@ -704,14 +706,17 @@ async def test_a_record_of_removals_holds_nothing_that_was_typed(store: Store, a
         assert [await restored.precedents.get(each) for each in await restored.precedents.ids()] == [kept]
 
 
-async def test_a_restore_keeps_later_terms_only_for_the_matters_that_it_has(old: Store, address: str) -> None:
+async def test_a_restore_keeps_later_hides_but_no_names_of_a_matter_that_it_lacks(
+    old: Store, address: str
+) -> None:
     await hide(old, "Lease", "Quillon")
     await backups.back_up("old.db", Path("backup"))
     await hide(old, "Lease", "Heron")
     await hide(old, "Divorce", "Okonkwo")
     await backups.restore(Path("backup"), address, removals="old.db")
     async with await open_store(address) as restored:
-        assert await terms(restored) == {"Quillon", "Heron"}
+        assert await terms(restored) == {"Quillon", "Heron", "Okonkwo"}
+        assert await restored.database.read("SELECT matter FROM terms") == [(matter_key("Lease"),)]
 
 
 @pytest.mark.parametrize("later", ["record", "early.db", "not upgraded"])
@@ -744,7 +749,7 @@ async def test_a_restore_keeps_the_terms_of_a_label_whose_matter_has_another_spe
             for session in "Lease", "Sale":
                 await early.sessions.delete(session)
             await backups.back_up("early.db", Path("record"), removals_only=True)
-            expected, others = ["Elk", "Heron", "Quillon"], set()
+            expected, others = ["Elk", "Heron", "Quillon"], {"Okonkwo"}
     await backups.restore(Path("backup"), address, removals=later)
     async with await open_store(address) as restored:
         assert await chosen(restored, "Lease") == expected
@@ -1105,7 +1110,7 @@ async def test_no_write_of_a_restore_or_move_is_too_large_for_a_thin_link(
         assert len(await new.database.read("SELECT id FROM precedents")) == 20
 
 
-async def test_a_restore_owns_up_to_the_terms_of_matters_that_it_loses(old: Store) -> None:
+async def test_a_restore_owns_up_to_the_terms_that_it_may_lose(old: Store) -> None:
     await backups.back_up("old.db", Path("backup"))
     with contextlib.closing(sqlite3.connect("backup", isolation_level=None, factory=Connection)) as backup:
         backup.execute("UPDATE documents SET content = ? WHERE name = 'backup taken at'", [b"86400"])
@@ -1114,7 +1119,7 @@ async def test_a_restore_owns_up_to_the_terms_of_matters_that_it_loses(old: Stor
     command = "-m enbanc store restore backup --store new.db --removals old.db"
     process = await asyncio.create_subprocess_exec(sys.executable, *command.split(), stdout=subprocess.PIPE)
     said = (await process.communicate())[0].decode()
-    assert "hidden after 1970-01-0" in said and "no draft left has forgotten all its terms" in said
+    assert "hidden after 1970-01-0" in said and "may be forgotten" in said
 
 
 async def test_a_move_fills_the_file_that_nodes_open(

@@ -111,5 +111,5 @@ async def test_prefills_are_found_by_their_ids_in_any_collation(store: Store) ->
         await store.sessions.create(request(), session_id=name)
         await store.sessions.cancel(name)
     assert [each.id for each in await store.sessions.history("ann")] == ["f0", "resp_0"]
-    assert sorted(await store.sessions.going_with("f0")) == prefills
+    assert sorted(await store.sessions.prefills("ann")) == prefills
     assert await store.sessions.delete_prefills_older(1) == 2

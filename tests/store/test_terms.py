@@ -1,12 +1,14 @@
 """What masking asks of each database."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from enbanc.domain.session import Session
 from enbanc.store import NoSuchSession, Store
-from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, matter_key
+from enbanc.store.tables import names
+from enbanc.store.tables.scopes import NEW, Change, Choice, Scope, choices_in, matter_key
 from enbanc.store.tables.sessions import Conditions, Outdated, new_id
 from tests.store.samples import create, request
 
@@ -32,31 +34,47 @@ async def chosen(store: Store, matter: str) -> list[str]:
 
 
 async def is_all_erased(store: Store) -> bool:
-    return not await store.database.read(
-        "SELECT term FROM terms UNION ALL SELECT scope FROM scopes UNION ALL SELECT scope FROM session_scopes"
+    """A scope's row stays, with no name in it."""
+    rows = await store.database.read("SELECT choices FROM scopes")
+    return not (
+        any(choices_in(each, 1) for (each,) in rows) or await store.database.read("SELECT 1 FROM terms")
     )
 
 
-async def test_all_spellings_of_a_label_share_one_copy_until_the_last_session_goes(store: Store) -> None:
+async def forget_names(store: Store) -> None:
+    for user, matter in await names.unused(store.database):
+        await names.forget(store.database, user, [matter])
+
+
+async def test_all_spellings_of_a_label_share_one_copy_whose_choices_outlast_its_sessions(
+    store: Store,
+) -> None:
     first, second = await hide(store, "Éclair  Sale", "heron"), await hide(store, "ÉCLAIR SALE", "He\0n")
-    unmasked, other = await create(store, matter="eclair sale"), await hide(store, "Lease", "elk")
-    for session in (first, second):
+    unmasked = await create(store, matter="eclair sale")
+    await hide(store, "Lease", "elk")
+    for session in first, second, unmasked:
+        assert (await scope(store, "Éclair sale")).detected == {"Acme": "Party"}
         await store.sessions.delete(session.id)
+        await forget_names(store)
     assert await chosen(store, "Éclair sale") == ["He\0n", "heron"]
+    assert (await scope(store, "Éclair sale")).detected == {}
     assert await scope(store, "Éclair sale", "bob") == Scope()
-    await store.sessions.delete(unmasked.id)
-    assert await scope(store, "Éclair sale") == Scope()
+    await store.scopes.erase("ann", matter_key("eclair sale"), 3)
+    assert await scope(store, "Éclair sale") == Scope(4)
     assert await scope(store, "Lease") == (3, (Choice(("elk",), 3),), {"Acme": "Party"})
-    await store.sessions.delete(other.id)
-    assert await is_all_erased(store)
-    assert (await store.scopes.read("ann", [])).version == 3
 
 
-async def test_the_last_two_sessions_erase_their_terms_when_deleted_together(store: Store) -> None:
-    for _ in range(25):
-        both = [await hide(store, "Sale", term) for term in ("heron", "elk")]
-        await asyncio.gather(*(store.sessions.delete(session.id) for session in both))
-        assert await is_all_erased(store)
+async def test_an_erasure_spares_a_hide_that_races_it(store: Store) -> None:
+    async def hide_surely(term: str) -> None:
+        with contextlib.suppress(Outdated):
+            await hide(store, "Sale", term)
+            return
+        await hide(store, "Sale", term)
+
+    for turn in range(25):
+        seen = (await store.scopes.read("ann", [])).counted
+        await asyncio.gather(store.scopes.erase("ann", matter_key("Sale"), seen), hide_surely(f"elk {turn}"))
+        assert await chosen(store, "Sale") == [f"elk {turn}"]
 
 
 async def test_a_session_drawn_up_from_outdated_choices_writes_nothing(store: Store) -> None:

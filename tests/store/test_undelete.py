@@ -15,6 +15,7 @@ from enbanc.store.integrity.repair import check_database
 from enbanc.store.tables.scopes import Change, Scope, Scopes, matter_key
 from enbanc.store.tables.sessions import Conditions
 from tests.store.samples import append, create, request, tokens
+from tests.store.test_terms import forget_names
 
 HERON = matter_key("Heron")
 
@@ -42,9 +43,9 @@ async def hidden(store: Store) -> set[str]:
     return set(Choices(scope.choices, {}).hidden())
 
 
-async def undelete(address: str, copy: Path, selection: Selection, **options: bool) -> dict[str, object]:
+async def undelete(address: str, copy: Path, selection: Selection) -> dict[str, object]:
     async with undeleting(address, str(copy)) as undeleter:
-        found = await undeleter.find(selection, **options)
+        found = await undeleter.find(selection)
         return {each.id: each.obstacle or await undeleter.bring_back(each) for each in found}
 
 
@@ -94,43 +95,35 @@ async def test_a_selection_narrows_and_an_open_session_is_not_written_on(
     assert await undelete(address, copy, Selection([unknown.id, heir.id])) == {unknown.id: Obstacle.ABSENT}
 
 
-@pytest.mark.parametrize("matter", ["gone", "begun anew", "kept"])
-async def test_hides_come_back_unless_she_released_them(
-    store: Store, address: str, tmp_path: Path, matter: str
+@pytest.mark.parametrize("since", ["nothing", "a release", "an erasure", "an old deletion"])
+async def test_it_brings_back_a_matters_names_and_the_hides_that_she_has_not_ended(
+    store: Store, address: str, tmp_path: Path, since: str
 ) -> None:
     wanted, other = await choosing(store, hide="Quillon"), await choosing(store, hide="Marlow")
     await back_up(address, copy := tmp_path / "copy")
-    await store.sessions.delete(wanted.id)
-    if matter != "kept":
-        await store.sessions.delete(other.id)
-    if matter != "gone":
-        await choosing(store, hide="Vane", release="quillon")
-    await choosing(store, "Another", hide="Ash")
+    for each in wanted, other:
+        await store.sessions.delete(each.id)
+    await forget_names(store)
+    if since == "an erasure":
+        await store.scopes.erase("ann", HERON, 2)
+    elif since == "an old deletion":  # Before schema 9, the scope went with its last session.
+        for rows in "scopes", "inventory WHERE kind = 'scopes'":
+            await store.database.write(f"DELETE FROM {rows}")
+    await choosing(store, hide="Vane", release="quillon" * (since == "a release"))
 
     assert await undelete(address, copy, Selection([wanted.id])) == {wanted.id: True}
-    expected = {"gone": "Quillon Marlow", "begun anew": "Quillon Marlow Vane", "kept": "Marlow Vane"}
-    assert await hidden(store) == set(expected[matter].split())
-    assert (
-        "Quillon Ltd" in (await Scopes(store.database).read("ann", [HERON], [HERON])).scopes[HERON].detected
-    )
+    expected = {"a release": "Marlow Vane", "an erasure": "Vane"}.get(since, "Quillon Marlow Vane")
+    assert await hidden(store) == set(expected.split())
+    assert "Quillon Ltd" in (await store.scopes.read("ann", [HERON], [HERON])).scopes[HERON].detected
     assert await check_database(store.database) == []
 
-    for each in await store.sessions.history("ann"):
-        await store.sessions.delete(each.id)
-    assert not await store.database.read("SELECT scope FROM scopes UNION SELECT term FROM terms")
 
-
-async def test_a_copy_from_before_a_hide_is_refused(store: Store, address: str, tmp_path: Path) -> None:
+async def test_a_copy_from_before_a_hide_takes_none_back(store: Store, address: str, tmp_path: Path) -> None:
     first = await choosing(store, hide="Quillon", release="Marlow")
     await back_up(address, early := tmp_path / "early")
-    second = await choosing(store, hide="Marlow")
-    await back_up(address, late := tmp_path / "late")
-    for each in first, second:
+    for each in first, await choosing(store, hide="Marlow"):
         await store.sessions.delete(each.id)
-
-    assert await undelete(address, early, Selection([first.id])) == {first.id: Obstacle.LATER_HIDES}
-    assert await undelete(address, early, Selection([first.id]), forget_later_hides=True) == {first.id: True}
-    assert await undelete(address, late, Selection([second.id])) == {second.id: True}
+    assert await undelete(address, early, Selection([first.id])) == {first.id: True}
     assert await hidden(store) == {"Quillon", "Marlow"}
 
 

@@ -1,4 +1,4 @@
-"""What each release that masks had hidden or released is so after an upgrade, and after a restore."""
+"""What each release that masks had hidden stays so after an upgrade, a restore, and its drafts' deletion."""
 
 import json
 import os
@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 
+from enbanc.client import Client
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
 from enbanc.masking.detect import recogniser
@@ -18,15 +19,16 @@ from tests.upgrade.stores import enbanc
 
 pytestmark = pytest.mark.heavy
 
-TEXT = "the elk, the kite, the heron and the owl cost $900"
-WORDS = {"elk", "kite", "heron", "owl", "$900"}
+TEXT = "the elk, the kite, the heron, the wren and the owl cost $900"
+WORDS = {"elk", "kite", "heron", "wren", "owl", "$900"}
 
 
-@pytest.mark.parametrize("release", ["4306bb9", "e57d2b1"])
+@pytest.mark.parametrize("release", ["4306bb9", "e57d2b1", "15a38c7f"])
 def test_her_choices_hold_after_an_upgrade(tmp_path: Path, release: str) -> None:
     (home := tmp_path / "cluster").mkdir()
     old, store = unpack(release), home / "nodes/store/store.db"
-    fetching = "from enbanc.gateway.masking.recogniser import load; load()"
+    package = "masking.detect" if release == "15a38c7f" else "gateway.masking"
+    fetching = f"from enbanc.{package}.recogniser import load; load()"
     subprocess.run([sys.executable, "-c", fetching], env=os.environ | old, check=True)
     recogniser.load()
     with Cluster(home, Conditions((Firm(weight=1), Firm(weight=2))), [], old) as cluster:
@@ -41,14 +43,23 @@ def test_her_choices_hold_after_an_upgrade(tmp_path: Path, release: str) -> None
         def clear(**fields: Any) -> set[str]:
             return WORDS & set(post("masks", prompt=TEXT, **fields)["prompt"].replace(",", "").split())
 
+        def releasing(*terms: str) -> dict[str, Any]:
+            preview = post("masks", prompt=TEXT)
+            return {"release": terms} | ({"seen": preview["version"]} if "version" in preview else {})
+
         sale = start(matter="Sale", mask={"hide": ["elk", "kite", "heron"]})
-        start(matter="Sale", mask={"release": ["kite", "heron", "$900"]})
+        start(matter="Sale", mask=releasing("kite", "heron", "$900"))
         start(matter="Sale", mask={"hide": ["heron"]})
-        alone = start(mask={"hide": ["owl"], "release": ["$900"]})
+        alone, root = start(mask={"hide": ["owl"], "release": ["$900"]}), start(prompt="Another", mask=True)
         child = start(parent=sale, prompt="Nothing of those")
-        places = [{"matter": "Sale"}, {"parent": alone}, {"parent": child}]
+        start(parent=root, mask={"hide": ["wren"]})
+        places = [{"matter": "Sale"}, {"parent": alone}, {"parent": child}, {"parent": root}, {}]
         before = [clear(**place) for place in places]
-        assert before[:2] == [{"kite", "owl", "$900"}, {"elk", "kite", "heron", "$900"}]
+        assert before[:2] == [{"kite", "wren", "owl", "$900"}, {"elk", "kite", "heron", "wren", "$900"}]
+        # Each Hide with no matter now binds every draft that has none.
+        after = [before[0], *(each - {"owl", "wren"} for each in before[1:])]
+        if release != "15a38c7f":  # `child` has copies of Sale's Hides, which cannot be told from its own.
+            after[1:] = (each - {"elk", "kite", "heron"} for each in after[1:])
         enbanc("store", "backup", tmp_path / "backup", "--store", store, env=old)
         for restored in False, True:
             cluster.stop()
@@ -57,7 +68,15 @@ def test_her_choices_hold_after_an_upgrade(tmp_path: Path, release: str) -> None
                 enbanc("store", "restore", tmp_path / "backup", "--removals", later, "--store", store, env={})
             cluster.env = {}
             cluster.start()
-            assert [clear(**place) for place in places] == before
+            assert [clear(**place) for place in places] == after
             seen = post("masks", prompt=TEXT)["version"]
             assert "elk" not in clear(matter="Sale", mask={"release": ["elk"]})
             assert "elk" in clear(matter="Sale", mask={"release": ["elk"], "seen": seen})
+            enbanc("store", "check", "--store", store, env={})
+        for each in list((client := Client(cluster.url, key)).history()):
+            client.call("DELETE", f"/v1/sessions/{each.id}", dict)
+        assert [clear(matter="Sale"), clear()] == [after[0], after[-1]]
+        enbanc(
+            "users", "erase-choices", client.call("GET", "/v1/me", dict)["id"], "--yes", "--dir", home, env={}
+        )
+        assert clear(matter="Sale") == clear() == WORDS - {"$900"}

@@ -164,8 +164,7 @@ def restore(
         typer.echo(f"{done.withdrawn:,} sessions that had no token yet have failed, and must be sent again.")
     typer.echo(f"{done.live_keys:,} keys are valid.")
     typer.echo(
-        f"Tell the lawyers: a term that was hidden after {when(done.taken_at)} may be forgotten, "
-        "and a matter with no draft left has forgotten all its terms. "
+        f"Tell the lawyers: a term that was hidden after {when(done.taken_at)} may be forgotten. "
         "Such a term is sent to the firms until it is hidden again. "
         "Whoever may be affected has her next draft refused once, with this news."
     )

@@ -20,9 +20,6 @@ def undelete(
     expired: Annotated[bool, Option("--expired", help="Only what the retention period deleted.")] = False,
     deleted_after: Annotated[float | None, moment("Only what was deleted after this.")] = None,
     deleted_before: Annotated[float | None, moment("Only what was deleted before this.")] = None,
-    forget_later_hides: Annotated[
-        bool, Option("--forget-later-hides", help="Even if a matter may have had a Hide that the copy lacks.")
-    ] = False,
     yes: Annotated[bool, Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
     """Bring chosen sessions that were deleted back from an earlier copy, while the store serves."""
@@ -32,7 +29,7 @@ def undelete(
 
     async def find() -> list[Deleted]:
         async with undeleting(store, copy) as undeleter:
-            return await undeleter.find(selection, forget_later_hides=forget_later_hides)
+            return await undeleter.find(selection)
 
     async def bring_back() -> int:
         back = 0

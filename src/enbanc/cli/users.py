@@ -22,6 +22,7 @@ from enbanc.cli.sheets import Person, inert, read_people
 from enbanc.client import Client, ClientError
 from enbanc.domain.people import fold
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
+from enbanc.gateway.masking.erasing import Erased
 from enbanc.gateway.routes.admin import Account, Accounts, Admitted, IssuedKeys, NewUser, NewUsers
 from enbanc.gateway.routes.keys import Issued, KeyView, Revoked
 from enbanc.store import open_store
@@ -155,6 +156,22 @@ def mask(
         remote.note(RULES_IN_DOUBT)
     rows = [[user.name, user.firm, user.id] for user in users.values() if user.id in listed.users]
     table(["Always masked", "Firm", "User id"], [*(["everybody", each, ""] for each in listed.firms), *rows])
+
+
+@app.command("erase-choices")
+@as_admin
+def erase_choices(
+    client: Client,
+    who: Annotated[str, Argument(help="A user's name, email or id.")],
+    yes: Annotated[bool, Option("--yes", help="Do not ask for confirmation.")] = False,
+) -> None:
+    """Erase every term that a user has hidden or released, as when she has left. They outlive her drafts."""
+    if (user := find_user(client, who)) is None:
+        raise ClientError("no user has this name or id; `enbanc users list` shows them")
+    if not yes:
+        typer.confirm(f"New drafts by {user.name} will send the firms those terms. Erase them?", abort=True)
+    client.call("DELETE", f"{_USERS}/{user.id}/choices", Erased)
+    typer.echo(f"The choices of {user.name} are erased.")
 
 
 @app.command()

@@ -121,7 +121,13 @@ class Client:
 
     def choices_version(self) -> int:
         """The version of her choices, for `seen` in a `mask`. Fetch it when she chooses to release."""
-        return _decode(self._retried("POST", "/v1/masks", b'{"prompt": "."}', reads=True), _Masks).version
+        return self.call("GET", "/v1/choices", _Masks).version
+
+    def erase_choices(self, matter: str) -> None:
+        """Erase what a matter hides and releases, or with "" what no matter does. A later Hide stays."""
+        self.call(
+            "DELETE", f"/v1/choices?{urlencode({'matter': matter, 'seen': self.choices_version()})}", _Masks
+        )
 
     def stream(
         self, session: str, after: int = 0, *, on_queued: _OnQueued = None, on_reading: _OnReading = None

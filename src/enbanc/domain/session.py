@@ -16,8 +16,6 @@ ServiceTier = Literal["default", "flex"]
 State = Literal["queued", "running", "paused", "finished", "cancelled", "failed"]
 PREFILL = "prefill_"
 """Starts the id of a session that only has the firms read its prompt, ahead of those that will share it."""
-HOLDER = f"{PREFILL}hides_"
-"""Starts the id of an ended session with no text, which keeps the Hides of a prefill or of a failed line."""
 LAST_TOKENS = 240
 _PREVIEW = 200
 

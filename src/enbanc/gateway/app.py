@@ -20,7 +20,7 @@ from enbanc.gateway.http.replies import (
     store_damaged,
 )
 from enbanc.gateway.limits import bounds
-from enbanc.gateway.masking import always
+from enbanc.gateway.masking import always, erasing
 from enbanc.gateway.openai import padding
 from enbanc.gateway.openai import routes as openai
 from enbanc.gateway.openapi import routes as openapi
@@ -44,7 +44,7 @@ def build(gateway: Gateway) -> web.Application:
     )
     app[GATEWAY] = gateway
     operators = admin, always, rosters, evaluations, monitoring, status, timings, usage
-    for module in (native, openai, batches, keys, precedents, *operators, openapi):
+    for module in (native, openai, batches, keys, erasing, precedents, *operators, openapi):
         app.add_routes(module.routes)
     page.mount(app)
     sign_in.mount(app, providers.load(gateway.config.providers))

@@ -46,7 +46,7 @@ _CHECKED = web.RequestKey[tuple[float, bool]]("checked")
 _PROMPT_S = 0.05
 _BODY = web.RequestKey("body", bytes)
 _UPLOAD_S = 60.0
-_WHOLE_NUMBER = re.compile(r"[0-9]{1,15}")
+_WHOLE_NUMBER = re.compile(r"[0-9]{1,16}")
 _PLAIN = re.compile("[^\0\r\n\ud800-\udfff]*")
 _LONGEST_QUERY = 1000
 _Body = TypeVar("_Body", bound=msgspec.Struct)

@@ -80,6 +80,7 @@ async def serving(config: GatewayConfig, store: Store) -> AsyncIterator[str]:
         gateway.damage.watch,
         partial(retention.count_minutes, store),
         partial(retention.enforce, store),
+        partial(retention.forget_names, store),
         partial(usage.keep_observing, gateway.coordinators.feeds),
         usage.keep_saving,
         Runner(gateway).watch,

@@ -285,7 +285,7 @@ async def test_a_line_whose_row_was_given_up_keeps_its_sessions(desk: Desk, addr
 
 
 @pytest.mark.usefixtures("two_wait")
-async def test_a_failed_line_keeps_its_hides_again_though_its_first_holder_was_deleted(
+async def test_a_failed_line_keeps_its_hides_again_though_its_error_file_was_deleted(
     desk: Desk, address: str, tmp_path: Path, tokenizer: Tokenizer
 ) -> None:
     batch = await desk.submit([line("a"), line("b"), line("c", n=0, matter="Nest", mask={"hide": ["heron"]})])

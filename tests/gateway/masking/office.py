@@ -37,6 +37,12 @@ class Office(Desk):
     async def delete(self, session: str) -> None:
         await self.user.call("DELETE", f"/v1/sessions/{session}")
 
+    async def erase(self, matter: str) -> None:
+        await self.user.call("DELETE", "/v1/choices", params={"matter": matter})
+
+    async def user_id(self) -> str:
+        return (await self.user.get("/v1/me"))["id"]
+
     async def failed(self, *sessions: str) -> list[bool]:
         progress = await self.rig.store.sessions.progress(sessions)
         return [progress[each].finish_reason == "failed" for each in sessions]

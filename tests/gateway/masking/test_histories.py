@@ -40,7 +40,7 @@ _PLACES, _ROUNDS, _STEPS = 4, 5, 10
 class Fact(NamedTuple):
     term: str
     place: str
-    """A matter, or the number of a draft that has none."""
+    """A matter, or "" for none."""
     time: int
     line: frozenset[str]
     """Its place, and those of its ancestors."""
@@ -80,8 +80,8 @@ class Model:
     releases: set[Fact] = field(default_factory=set)
 
     def start(self, draft: Draft, waiting: list[Draft]) -> None:
-        place = draft.matter or str(draft.number)
-        draft.line = frozenset({place}.union(*(each.line for each in draft.sources)))
+        place = draft.matter
+        draft.line = frozenset({place}.union(*(each.line | {""} for each in draft.sources)))
         now = place, draft.number, draft.line
         self.hides |= {Fact(term, *now) for term in draft.chosen("hide")}
         self.releases |= {Fact(term, *now) for term in draft.chosen("release")}
@@ -89,7 +89,7 @@ class Model:
         draft.found = set().union(*(each.found for each in draft.sources))
         if draft.mask and draft.names_the_company and all(each.term != NAME for each in releases):
             draft.found.add(Fact(NAME, *now))
-            self.found.add(Fact(NAME, *now))
+            self.found |= {Fact(NAME, *now)} if place else set()
         hides = {each for each in self.hides if each.place in draft.line}
         for fact in hides | draft.found | {each for each in self.found if each.place == place}:
             later = (each for each in releases if each.term == fact.term and each.time > fact.time)
@@ -99,25 +99,22 @@ class Model:
             earlier.secrets.update(draft.chosen("hide") if place in earlier.line else ())
 
     def keep_only(self, places: set[str]) -> None:
-        self.hides, self.found = (
-            {x for x in facts if x.place in places} for facts in (self.hides, self.found)
-        )
+        """Detected names go with a matter's last draft. No Hide does."""
+        self.found = {each for each in self.found if each.place in places}
 
 
 class Lawyer:
     def __init__(self, user: Client, seed: int) -> None:
         self.user, self.waiting = user, list[Draft]()
         self._draw, self._model, self._number = random.Random(seed), Model(), 100 * (seed + 1)
-        self._listed, self._unlisted = list[Draft](), set[str]()
-        """Her drafts, and the matters in which she has hidden something without one."""
+        self._listed = list[Draft]()
 
     async def step(self, streams: contextlib.AsyncExitStack) -> None:
         draw = self._draw
         if self._listed and draw.random() < 0.3:
             gone = self._listed.pop(draw.randrange(len(self._listed)))
             await self.user.call("DELETE", f"/v1/sessions/{gone.id}")
-            self._unlisted.discard(gone.matter)
-            self._model.keep_only(self._unlisted.union(*(each.line for each in self._listed)))
+            self._model.keep_only(set[str]().union(*(each.line for each in self._listed)))
         batches = sum(len(each.id) == 40 for each in self.waiting)  # Only four of hers run at once.
         route = draw.choice(ROUTES[: -1 if batches == 3 else None])
         most = {"sessions": 2, "prefills": 1, "responses": 2, "chat/completions": 2}.get(route, 0)
@@ -133,8 +130,6 @@ class Lawyer:
         self.waiting.append(draft)
         if route != "prefills":
             self._listed.append(draft)
-        elif matter and draft.chosen("hide"):
-            self._unlisted.add(matter)
 
     async def has_ended(self, draft: Draft) -> bool:
         async with self.user.request("GET", f"/v1/sessions/{draft.id}") as answer:
@@ -164,9 +159,9 @@ class Lawyer:
         return (await newest())[0]
 
     async def _submit(self, draft: Draft, body: dict[str, Any]) -> None:
-        """In a matter, its Hide comes in an earlier line that fails."""
+        """Its Hide comes in an earlier line that fails."""
         lines = line("only", prompt=draft.prompt, **body)
-        if draft.matter and draft.chosen("hide"):
+        if draft.chosen("hide"):
             lines = line("bad", temperature=9, **body) + line(
                 "next", prompt=draft.prompt, **body | {"mask": True}
             )

@@ -1,5 +1,6 @@
 """How far a release or a Hide reaches among related drafts and lines of a batch."""
 
+import asyncio
 import random
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -7,13 +8,11 @@ from typing import Any
 
 import pytest
 
-from enbanc.domain.session import NewSession
 from enbanc.gateway.batches.lines import Line
 from enbanc.gateway.batches.run import Run
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
-from enbanc.store.tables.scopes import NEW, Change, Choice
-from enbanc.store.tables.sessions import Conditions
+from enbanc.store.integrity import repair
 from tests.gateway.batches.desk import CHAT, RESPONSES, line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.page.test_instructions import serve_chat
@@ -54,7 +53,7 @@ async def test_an_unmasked_step_does_not_carry_a_release_into_another_matter(off
     assert await office.sent(NAME, matter="Sale", parent=step) == "[Party 1]"
 
 
-async def test_a_release_in_a_chat_holds_for_its_later_turns(office: Office) -> None:
+async def test_a_release_in_a_chat_holds_until_a_turn_that_masked_the_term_comes_back(office: Office) -> None:
     said: list[dict[str, str]] = []
 
     async def turn(**fields: Any) -> str:
@@ -65,7 +64,11 @@ async def test_a_release_in_a_chat_holds_for_its_later_turns(office: Office) -> 
 
     assert ELK not in await turn(mask=HIDE)
     assert ELK in await turn(mask=await office.user.releasing("elk"))
+    hiding = said.pop(0)
     assert ELK in await turn()
+    said.insert(0, hiding)
+    assert ELK not in await turn()
+    assert ELK in await turn(mask={"release": ["elk"]})
 
 
 @pytest.mark.parametrize(("first", "then"), [("", ""), ("Sale", ""), ("", "Sale"), ("Lease", "Sale")])
@@ -75,7 +78,7 @@ async def test_a_hide_reaches_the_sources_and_siblings_that_wait(
     create = office.user.create
     prefill, parent = await office.prefill(ELK, matter=first), await create(ELK, matter=first)
     sibling, stranger = await create(ELK, parent=parent, matter=then), await create(ELK, matter="Loan")
-    await create(mask=HIDE)
+    await create(matter="Gift", mask=HIDE)
     assert not any(await office.failed(prefill, parent, sibling))
     await create(parent=parent, mask_like=prefill, matter=then, mask=HIDE)
     assert await office.failed(prefill, parent, sibling, stranger) == [True, True, True, False]
@@ -92,9 +95,8 @@ async def test_a_hide_reaches_the_sources_and_siblings_that_wait(
         {"mask_hide": ["elk"]},
         {"mask": {"alsoHide": ["elk"]}},
         {"mask": {"Hides": ["elk"]}},
-        {"mask": HIDE, "matter": "\ud83d"},
     ],
-    ids=["extra_body", "beside", "list", "terms", "space", "snake", "camel", "plural", "half a character"],
+    ids=["extra_body", "beside", "list", "terms", "space", "snake", "camel", "plural"],
 )
 async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
     office: Office, slip: dict[str, Any]
@@ -104,10 +106,29 @@ async def test_a_hide_that_is_not_understood_bars_its_matters_lines(
 
 
 @pytest.mark.parametrize("quotes", ["“”", "''", ("", "")])
-async def test_a_hide_in_other_quotes_bars_its_matters_lines(office: Office, quotes: str) -> None:
+async def test_a_hide_in_other_quotes_bars_every_later_line(office: Office, quotes: str) -> None:
     typed = line("a", matter="Sale", mask=HIDE).replace(b'"hide"', "hide".join(quotes).encode())
     batch = await office.run([typed, line("b", matter="Sale"), line("c")])
-    assert (await office.failures(batch))[1:] == [("b", "earlier_hide_failed")]
+    assert (await office.failures(batch))[1:] == [(each, "earlier_hide_failed") for each in "bc"]
+
+
+@pytest.mark.parametrize(
+    "slip",
+    [
+        {"matter": "\ud83d", "mask": HIDE},
+        {"matter": 0, "mask": HIDE},
+        {"mattr": "Sale", "mask": HIDE},
+        {"matter": None, "extra_body": {"matter": "Sale", "mask": HIDE}},
+        {"matter": None, "mask": HIDE, "extra_body": {"matter": "Sale"}},
+        {"matter": "Lease", "mask": HIDE, "extra_body": {"matter": "Sale"}},
+    ],
+    ids=str,
+)
+async def test_a_hide_whose_matter_is_in_doubt_bars_every_later_line(
+    office: Office, slip: dict[str, Any]
+) -> None:
+    batch = await office.run([line("a", **slip), line("b", matter="Sale", mask=True), line("c")])
+    assert (await office.failures(batch))[1:] == [(each, "earlier_hide_failed") for each in "bc"]
 
 
 @pytest.mark.parametrize(
@@ -135,28 +156,41 @@ async def test_a_failed_lines_hide_is_kept_beside_a_mistyped_field(office: Offic
     assert await office.sent(ELK, matter="Sale", mask=True) == "The [Name 1] deal"
 
 
-async def test_an_erased_line_bars_the_lines_that_may_need_its_hides(office: Office) -> None:
-    first = await office.run([line("a", matter="Sale", mask=HIDE), line("b", matter="Sale"), line("c")])
-    await office.delete((await office.records(first.output_file_id))[0]["response"]["body"]["id"])
-    again = await office.ended(await office.create(first.input_file_id))
-    assert await office.failures(again) == [(None, "session_deleted"), ("b", "earlier_hide_failed")]
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_an_erased_line_bars_later_ones_only_if_its_hides_may_not_have_been_saved(
+    office: Office, tmp_path: Path, is_lost: bool
+) -> None:
+    file = await office.upload([line("a", matter="Sale", mask=HIDE), line("b", prompt=ELK, matter="Sale")])
+    if is_lost:
+        await lose(office.rig.store, address := str(tmp_path / "store.db"), "file_pieces", "line = 1")
+        await repair.write_off(address)
+    else:
+        first = await office.ended(await office.create(file))
+        await office.delete((await office.records(first.output_file_id))[0]["response"]["body"]["id"])
+    again = await office.ended(await office.create(file))
+    assert await office.failures(again) == [
+        (None, "session_deleted"),
+        *[("b", "earlier_hide_failed")] * is_lost,
+    ]
+    for written in [] if is_lost else await office.records(again.output_file_id):
+        assert await office.got(written["response"]["body"]["id"]) == "The [Name 1] deal"
 
 
-@pytest.mark.parametrize("case", ["its matter ends", "as it starts", "its matter lasts", "no matter"])
-async def test_a_line_does_not_outlast_the_hides_of_an_earlier_one(
+@pytest.mark.parametrize("case", ["its matter ends", "as it starts", "it is drafted anew", "no matter"])
+async def test_a_lines_hides_bind_the_later_lines_though_its_session_is_deleted(
     office: Office, monkeypatch: pytest.MonkeyPatch, case: str
 ) -> None:
     url, body = RESPONSES, {"input": ELK, "matter": "Sale"}
     if case == "no matter":
         url, body = await _conversation(office, "previous_response_id")
-    elif case == "its matter lasts":
-        await office.write([await office.user.create(matter="Sale", max_tokens=2)])
     owner, name = (Line, "start") if case == "as it starts" else (Run, "_gather")
     real, deleted = getattr(owner, name), []
 
     async def after_a_deletion(*given: Any, **named: Any) -> None:
         for session in [] if deleted else await office.open_sessions():
             await office.delete(session)
+            if case == "it is drafted anew":
+                await office.rig.store.sessions.cancel(await office.user.create(matter="Sale"))
             deleted.append(session)
         await real(*given, **named)
 
@@ -165,8 +199,9 @@ async def test_a_line_does_not_outlast_the_hides_of_an_earlier_one(
     batch = await office.submit([line("a", url, **body, mask=HIDE), *others], url)
     await until(lambda: deleted)  # No token is written before that.
     batch = await office.ended(batch)
-    barred = [(each, "earlier_hide_failed") for each in "bc" if case != "its matter lasts"]
-    assert await office.failures(batch) == [("a", "session_deleted"), *barred]
+    assert await office.failures(batch) == [("a", "session_deleted")]
+    got = [await office.got(x["response"]["body"]["id"]) for x in await office.records(batch.output_file_id)]
+    assert [each.endswith("The [Name 1] deal") for each in got] == [True, True]
 
 
 async def _conversation(office: Office, way: str, **fields: Any) -> tuple[str, dict[str, Any]]:
@@ -190,16 +225,15 @@ async def test_a_failed_lines_hide_holds_in_its_conversation(office: Office, way
     ("matter", "slip"),
     [
         ("", {"extra_body": {"mask": HIDE}}),
-        ("", {"mask": HIDE, "input": [{"role": "assistant", "content": "Gone", "id": "resp_" + "0" * 24}]}),
         ("Sale", {"mask": {"hide": "elk"}, "matter": "Sale"}),
     ],
-    ids=["misplaced", "a source is gone", "the source's matter"],
+    ids=["misplaced", "the source's matter"],
 )
 async def test_a_hide_that_is_not_kept_bars_its_conversation(
     office: Office, matter: str, slip: dict[str, Any]
 ) -> None:
     url, body = await _conversation(office, "previous_response_id", matter=matter)
-    lines = line("a", url, **body | slip), line("b", url, **body), line("c", url, input=ELK)
+    lines = line("a", url, **body | slip), line("b", url, **body), line("c", url, input=ELK, matter="Loan")
     assert (await office.failures(await office.run(lines, url)))[1:] == [("b", "earlier_hide_failed")]
 
 
@@ -211,12 +245,18 @@ async def test_an_unrelated_deletion_spares_the_names_found_in_a_prefill(office:
 
 
 @pytest.mark.parametrize("end", ["its hour", "its deletion", "an earlier draft's deletion"])
-async def test_a_prefills_names_do_not_stay_for_good(office: Office, end: str) -> None:
+async def test_a_prefills_names_do_not_stay_for_good(
+    office: Office, monkeypatch: pytest.MonkeyPatch, end: str
+) -> None:
     store, gone = office.rig.store, [await office.user.create(matter="Sale")] if "draft" in end else []
     await store.sessions.cancel(prefill := await office.prefill(NAME, matter="Sale", mask=True))
     if end == "its hour":
         await store.uptime.advance(65)
         await retention.expire(store)
+        monkeypatch.setattr(retention, "PREFILL_MINUTES", 0.001)
+        forgetting = asyncio.create_task(retention.forget_names(store))
+        await until(lambda: is_all_erased(store))
+        forgetting.cancel()
     else:
         await office.delete([*gone, prefill][0])
     assert await is_all_erased(store)
@@ -232,14 +272,12 @@ async def test_a_later_hide_binds_all_that_grows_from_the_same_draft(
 ) -> None:
     for first in None, True, {"hide": ["heron"]}:
         last = root = await office.user.create(f"{ELK} of {NAME}", mask=first)
-        unrelated = await office.user.create(ELK, mask=first)
         for mask in *between, HIDE:
             last = await office.user.create(f"{ELK} of {NAME}", parent=last, mask=mask)
         for link in "parent", "mask_like":
             assert "elk" not in await office.sent(ELK, **{link: root})
-        assert await office.sent(ELK, parent=unrelated) == ELK
+        assert "elk" not in await office.sent(ELK, parent=root, mask={"release": ["elk"]})
         assert await office.sent(ELK, parent=root, mask=await office.user.releasing("elk")) == ELK
-        assert "elk" not in await office.sent(ELK, parent=root)
 
 
 @pytest.mark.parametrize("route", ["cancel", "hanging up"])
@@ -321,61 +359,22 @@ async def test_alternatives_share_the_hides_of_their_continuations(office: Offic
 
 
 async def test_a_first_drafts_hide_binds_what_grows_from_the_same_words(office: Office) -> None:
-    first, other = await office.user.create(ELK), await office.user.create("Another deal")
+    first = await office.user.create(ELK)
     waiting = await office.user.create(ELK, parent=first)
     await office.user.create(ELK, mask=HIDE)
     assert await office.failed(waiting) == [True]
     assert "elk" not in await office.sent(ELK, parent=first)
-    assert await office.sent(ELK, parent=other) == ELK
 
 
-async def as_an_older_release(office: Office, parent: str, text: str, change: Change | None = None) -> str:
-    """Saves a continuation that has no origins."""
-    sessions = office.rig.store.sessions
-    earlier = await sessions.get(parent)
-    fields = {name: getattr(earlier, name) for name in NewSession.__struct_fields__}
-    new = NewSession(**fields | {"parent": parent, "prompt_text": text})
-    return (await sessions.create(new, conditions=Conditions(change=change)))[0].id
-
-
-async def test_a_later_hide_binds_across_steps_that_an_older_release_saved(office: Office) -> None:
-    step = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
-    one, other = [await as_an_older_release(office, step, text) for text in ("Third", "Another")]
-    await office.user.create(ELK, parent=one, mask=HIDE)
-    assert "elk" not in await office.sent(ELK, parent=root)
-    for gone in root, step:
-        await office.delete(gone)
-        assert (
-            "elk"
-            not in (await office.user.call("POST", "/v1/masks", json={"prompt": ELK, "parent": other}))[
-                "prompt"
-            ]
-        )
-
-
-async def test_a_hide_binds_an_old_drafts_children_once_it_is_deleted(office: Office) -> None:
-    child = await as_an_older_release(office, root := await office.user.create(ELK), "Second")
-    await office.user.create(ELK, parent=root, mask=HIDE)
-    await office.delete(root)
-    assert "elk" not in await office.sent(ELK, parent=child)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-72: the upgrade gives it no origin")
-async def test_a_hide_that_an_older_release_saved_binds_its_kin(office: Office) -> None:
-    root = await office.user.create(ELK)
-    await as_an_older_release(office, root, "Second", Change({"old": 0}, [Choice(("elk",), NEW)]))
-    assert "elk" not in await office.sent(ELK, parent=root, mask=True)
-
-
-async def test_a_siblings_hide_that_only_the_inventory_lists_refuses_the_request(
+async def test_a_hide_that_only_the_inventory_lists_refuses_the_request(
     office: Office, tmp_path: Path
 ) -> None:
-    store, root = office.rig.store, await office.user.create(NAME, mask=True)
-    branch = await office.user.create(NAME, parent=root, mask={"release": [NAME], **HIDE})
-    [family, *_] = (await store.scopes.of([branch]))[branch]
-    for table in "scopes", "session_scopes":
-        await lose(store, str(tmp_path / "store.db"), table, "scope = $1", family)
-    await office.user.call("POST", "/v1/sessions", 503, json={"prompt": ELK, "parent": root})
+    root = await office.user.create(NAME, mask=True)
+    await office.delete(await office.user.create(NAME, parent=root, mask={"release": [NAME], **HIDE}))
+    await lose(office.rig.store, str(tmp_path / "store.db"), "scopes")
+    office.user.url = await office.rig.gateway()  # It does not know that she has any.
+    for parent in None, root:
+        await office.user.call("POST", "/v1/sessions", 503, json={"prompt": ELK, "parent": parent})
 
 
 async def test_a_hide_with_no_matter_withdraws_its_kin_that_wait_in_a_matter(office: Office) -> None:

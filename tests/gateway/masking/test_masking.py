@@ -88,7 +88,7 @@ async def test_a_retry_that_drops_mask_false_under_a_masked_parent_is_another_bo
 
 async def test_output_that_is_passed_back_keeps_what_its_response_hid(rig: Rig) -> None:
     body = {"model": "enbanc", "max_output_tokens": 2, "background": True}
-    first = await rig.user.create(PROMPT, mask={"hide": ["heron"]})
+    first = await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["heron"]})
     await rig.user.call("POST", f"/v1/sessions/{first}/cancel")
     [item] = (await rig.user.get(f"/v1/responses/{first}"))["output"]
     item["content"][0]["text"] = "the heron"
@@ -154,7 +154,7 @@ async def test_a_continuation_inherits_the_map_unless_it_declines(rig: Rig) -> N
     assert (await rig.user.get(f"/v1/sessions/{plain}"))["masking"] is None
 
 
-async def test_a_matter_remembers_for_one_user_until_its_last_draft_goes(rig: Rig) -> None:
+async def test_a_matter_remembers_for_one_user_until_she_erases_its_choices(rig: Rig) -> None:
     first = await rig.user.create(PROMPT, matter="Sale", mask={"hide": ["heron"], "release": ["$900"]})
     second = await rig.user.create(matter="Sale")
     text, usual = "a heron at $900", "a heron at [Amount 1]"
@@ -164,7 +164,10 @@ async def test_a_matter_remembers_for_one_user_until_its_last_draft_goes(rig: Ri
     assert await preview(rig.user, text, matter="Lease") == usual
     assert await preview(await rig.client("Grace"), text, matter="Sale") == usual
     await rig.user.call("DELETE", f"/v1/sessions/{second}")
-    assert await rig.store.database.read("SELECT term FROM terms UNION ALL SELECT scope FROM scopes") == []
+    assert await rig.store.database.read("SELECT term FROM terms") == []
+    assert await preview(rig.user, text, matter="Sale") == "a [Name 1] at $900"
+    await asyncio.to_thread(Program(rig.url, rig.user.key).erase_choices, "Sale")
+    assert await preview(rig.user, text, matter="Sale") == usual
 
 
 async def test_published_text_is_left_as_it_is(rig: Rig) -> None:

@@ -122,3 +122,15 @@ async def test_her_terms_stay_hidden_if_the_draft_that_she_edits_is_deleted(page
     await expect(page.locator("#composer-problem")).to_contain_text("has been deleted")
     new = await rig.store.sessions.get(await press(page, "Continue drafting"))
     assert (new.parent, new.masking.prompt) == (None, "[Person 1] sends [Name 1].docx to")
+
+
+async def test_releasing_a_saved_hide_takes_back_no_other_term_of_the_form(page: Page, rig: Rig) -> None:  # noqa: F811
+    await rig.user.create(mask={"hide": ["osprey"]})
+    await sign_in(page, rig.url, rig.user.key)
+    await page.get_by_label("Opening words").fill("The osprey pays the heron")
+    await hide(page, "heron")
+    await expect(page.locator("#outgoing")).to_have_text("The [Name 1] pays the [Name 2]")
+    async with page.expect_response(lambda answer: '"prompt":"osprey"' in (answer.request.post_data or "")):
+        await page.locator("#masks button", has_text="osprey").click()
+    new = await rig.store.sessions.get(await press(page, "Start drafting"))
+    assert new.masking.prompt == "The osprey pays the [Name 1]"

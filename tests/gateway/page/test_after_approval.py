@@ -1,9 +1,7 @@
-"""What she does to a form after approving it neither ends a Hide unasked nor makes the page forget."""
-
-import asyncio
+"""What she does to a form after approving it neither ends a Hide nor makes the page forget."""
 
 import pytest
-from playwright.async_api import Dialog, Page, expect
+from playwright.async_api import Page, expect
 
 from enbanc.wire.feed import Cancel
 from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, previewed, sign_in
@@ -26,23 +24,12 @@ async def approve_with_a_hide(page: Page, rig: Rig) -> str:
     return waiting
 
 
-async def test_she_is_asked_before_discard_ends_a_matters_hides(page: Page, rig: Rig) -> None:
-    waiting, asked = await approve_with_a_hide(page, rig), asyncio.Queue[str]()
-
-    async def decline(dialog: Dialog) -> None:
-        await dialog.dismiss()
-        asked.put_nowait(dialog.message)
-
+async def test_discarding_the_form_ends_no_hide(page: Page, rig: Rig) -> None:
+    waiting = await approve_with_a_hide(page, rig)
     await page.reload()
-    page.once("dialog", decline)
-    await button(page, "Discard it").click()
-    await until(lambda: not asked.empty() or Cancel(waiting, deleted=True) in rig.puppet.heard)
-    assert Cancel(waiting, deleted=True) not in rig.puppet.heard
-    assert "forgets that you hid “osprey”" in asked.get_nowait()
-    await expect(page.locator("[name=precedent]")).to_have_value(CONTRACT)
-    page.once("dialog", lambda dialog: dialog.accept())
     await button(page, "Discard it").click()
     await until(lambda: Cancel(waiting, deleted=True) in rig.puppet.heard)
+    assert (await rig.user.get("/v1/choices", matter="Sale"))["hide"] == ["osprey"]
 
 
 async def test_taking_the_contract_out_ends_no_hide(page: Page, rig: Rig) -> None:

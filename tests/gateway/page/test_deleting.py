@@ -5,8 +5,9 @@ import asyncio
 import pytest
 from playwright.async_api import Dialog, Page, expect
 
-from tests.gateway.page.browser import NEEDS_BROWSER, button, press, sign_in
+from tests.gateway.page.browser import NEEDS_BROWSER, button, hide, press, sign_in
 from tests.gateway.page.test_contracts import NEXT
+from tests.gateway.page.test_previews import sent
 from tests.gateway.rig import Rig
 
 pytestmark = NEEDS_BROWSER
@@ -34,26 +35,64 @@ async def enter(page: Page, rig: Rig) -> None:
     await expect(page.locator("#composer")).to_be_visible()
 
 
-async def test_she_is_asked_before_a_matters_last_draft_takes_its_hides(page: Page, rig: Rig) -> None:
-    first = await rig.user.create("The fees", matter="Sale")
-    second = await rig.user.create("The osprey", matter="Sale", mask={"hide": ["osprey"]})
-    await enter(page, rig)
-    assert "osprey" not in await decline_to_delete(page, rig, second)
-    await rig.user.call("DELETE", f"/v1/sessions/{second}")
-    question = await decline_to_delete(page, rig, first)
-    assert "If this is the last draft of “Sale”, deleting it also forgets that you hid “osprey”" in question
-    await page.get_by_role("link", name="New clause").click()
-    await page.locator("[name=matter]").fill("Sale")
-    await page.get_by_label("Opening words").fill("The osprey")
-    await expect(page.locator("#outgoing")).to_have_text("The [Name 1]")
-
-
 @pytest.mark.parametrize("matter", ["Sale", ""])
-async def test_she_is_asked_about_hides_though_the_gateway_is_away(page: Page, rig: Rig, matter: str) -> None:
+async def test_a_hide_outlasts_its_draft_until_she_erases_the_choices(
+    page: Page, rig: Rig, matter: str
+) -> None:
     only = await rig.user.create("The osprey", matter=matter, mask={"hide": ["osprey"]})
     await enter(page, rig)
-    await page.route(lambda url: "/v1/masks" in url or "/v1/sessions?" in url, lambda route: route.abort())
-    assert "forgets that you hid “osprey”" in await decline_to_delete(page, rig, only)
+    assert "Any term that you hid is kept" in await decline_to_delete(page, rig, only)
+    page.once("dialog", lambda dialog: dialog.accept())
+    await button(page, "Delete").click()
+    await expect(page.locator("#composer")).to_be_visible()
+    await page.locator("[name=matter]").fill(matter)
+    await page.get_by_label("Opening words").fill("The osprey and the heron")
+    await expect(page.locator("#outgoing")).to_have_text("The [Name 1] and the heron")
+
+    async def agree_after_another_hide(dialog: Dialog) -> None:
+        asked.append(dialog.message)
+        await rig.user.create(matter=matter, mask={"hide": ["heron"]})
+        await dialog.accept()
+
+    asked: list[str] = []
+    page.once("dialog", agree_after_another_hide)
+    await button(page, "Erase this matter’s choices").click()
+    await expect(page.locator("#outgoing")).to_have_text("The osprey and the [Name 1]")
+    await expect(page.locator("#composer-problem")).to_have_text("Those choices are erased.")
+    assert "You hid “osprey”." in asked[0]
+
+
+async def next_clause_with_a_hide(page: Page, rig: Rig, first: str) -> None:
+    """She hides a term in the clause after `first`, and goes back to begin another."""
+    await sign_in(page, f"{rig.url}/#/draft/{first}", rig.user.key)
+    await button(page, NEXT).click()
+    await page.locator("[name=masked]").check()
+    await page.get_by_label("Opening words").fill("Notices")
+    await hide(page, "saffron")
+    await press(page, "Start drafting")
+    await page.goto(f"{rig.url}/#/draft/{first}")
+    await expect(page.locator("#clause")).to_contain_text("Fees")
+    await button(page, NEXT).click()
+    await page.get_by_label("Opening words").fill("Term")
+
+
+async def test_a_deletion_in_another_tab_unhides_no_term_of_a_sibling(page: Page, rig: Rig) -> None:
+    first = await rig.user.create("Pay for the saffron.\n\nFees", clause_start=22, mask=True)
+    await next_clause_with_a_hide(page, rig, first)
+    await expect(page.locator("#outgoing")).to_contain_text("Pay for the [Name 1].")
+    other = await page.context.new_page()
+    await sign_in(other, f"{rig.url}/#/draft/{first}", rig.user.key)
+    other.once("dialog", lambda dialog: dialog.accept())
+    await button(other, "Delete").click()
+    await expect(page.locator("#composer-problem")).to_contain_text("has been deleted")
+    assert "saffron" not in await sent(rig, await press(page, "Start drafting"))
+
+
+async def test_the_next_clause_after_an_unmasked_draft_heeds_the_matters_hides(page: Page, rig: Rig) -> None:
+    contract = "Quillon Ltd sells the saffron.\n\n"
+    first = await rig.user.create(f"{contract}Fees", clause_start=len(contract), matter="Sale", mask=False)
+    await next_clause_with_a_hide(page, rig, first)
+    assert (await sent(rig, await press(page, "Start drafting"))).startswith("[Party 1] sells the [Name 1].")
 
 
 async def test_she_is_asked_before_an_edit_or_unsent_words_go_with_a_draft(page: Page, rig: Rig) -> None:

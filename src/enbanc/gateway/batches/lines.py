@@ -15,7 +15,6 @@ from enbanc.chores import describe
 from enbanc.domain.masks import AskedTerms
 from enbanc.domain.request import (
     MAX_SEED,
-    ConversationRequest,
     RequestError,
     SessionRequest,
     convert,
@@ -32,7 +31,7 @@ from enbanc.gateway.starting.intake import Ask, Asker
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.batches import BatchRecord, LineResult
 from enbanc.store.tables.files import LARGEST_PIECE
-from enbanc.store.tables.scopes import matter_key
+from enbanc.store.tables.scopes import scope_of
 
 _LONGEST_ID = 512
 _HIDE = re.compile(
@@ -42,10 +41,9 @@ _HIDE = re.compile(
     re.VERBOSE,
 )
 """That word as the end of a field's name, however it was mistyped by hand, or a list in place of a mask."""
-_MATTER = re.compile(rb'"mat+er', re.IGNORECASE)
+_MATTER = re.compile(rb'mat+e?r[\w ]{0,9}"\s*:', re.IGNORECASE)
+"""That word in a field's name, also if it is mistyped."""
 _SOURCE = re.compile(rb'"(?:id|previous_response_id)"\s*:\s*"(\w{24,70})"')
-NO_MATTER = "none"
-"""As `LineResult.unsaved_hides`. Only lines that have sources can rely on such Hides."""
 _BARRED = "earlier_hide_failed"
 _SEAM = 40
 """The bytes of one piece in which `_HIDE` may begin, and end in the next."""
@@ -73,12 +71,6 @@ class Line:
         found = (Message("assistant", "", id=name.decode()) for name in _SOURCE.findall(self.content))
         return list(dict.fromkeys(filter(None, map(session_of, found))))
 
-    @property
-    def matter(self) -> str:
-        """The key of the one that it states, if any."""
-        label = self.delivery.matter if self.delivery else ""
-        return matter_key(label) if label.strip() else ""
-
     def check(self, endpoint: str) -> None:
         """All that needs no roster and no store."""
         with self._refusing():
@@ -87,7 +79,8 @@ class Line:
             if len(self.content) > MAX_BODY:
                 raise ApiError(413, "body_too_large", f"it is over {MAX_BODY:,} bytes; shorten the prompt")
             self._unwrap(_parsed(bytes(self.content).rstrip(BLANK)), endpoint)
-            self.may_hide |= not _is_understood(self.body.get("mask"))
+            mask = self.body.get("mask")
+            self.may_hide |= not _is_understood(mask) or (isinstance(mask, dict) and "hide" in mask)
             with requests.explained(self.body, *_NAMES[endpoint]):
                 if endpoint == "/v1/responses":
                     self.delivery, choices, n = requests.response(self.body), 1, 1
@@ -100,8 +93,6 @@ class Line:
             if self.delivery.stream:
                 raise RequestError("a batch cannot stream; leave stream out", "stream")
             self.result = msgspec.structs.replace(self.result, choices=choices, n=n)
-            if isinstance(mask := self.delivery.mask, AskedTerms) and mask.hide:
-                self.result = msgspec.structs.replace(self.result, hides=self.matter or NO_MATTER)
 
     async def start(self, gateway: Gateway, asker: Asker, batch: BatchRecord) -> None:
         """Saves its sessions, or else its Hides. It raises only what is no fault of the line's."""
@@ -113,64 +104,51 @@ class Line:
             await self._keep_hides(gateway, asker)
 
     def heed(self, unsaved_hides: Mapping[str, LineResult]) -> None:
-        """Refuses it if it may rely on an earlier line's Hides that could not be kept."""
-        if unsaved_hides and self.delivery and not self.result.failure:
-            stated = ["", self.matter] if self.matter else []
-            for key in unsaved_hides if self.sources else stated:  # A source may be of any matter or family.
-                if (earlier := unsaved_hides.get(key)) and earlier.place < self.result.place:
-                    message = (
-                        f"line {earlier.line} has terms to hide that could not be kept; correct it first"
-                        if earlier.line
-                        else f"request {earlier.place} was erased with any Hides in it; upload the file anew"
-                    )
-                    if earlier.failure and earlier.failure[1] == _BARRED:
-                        message = earlier.failure[2]
-                    self.refuse(ApiError(400, _BARRED, message, "mask"))
-
-    def refuse_for_erased_hides(self, key: str, hiding: LineResult) -> None:
-        """The later lines go by its result, since a line's own Hides may begin its matter anew."""
-        message = f"the Hides of line {hiding.line} were erased with its session; send them again"
-        self.refuse(ApiError(400, _BARRED, message, "mask"))
-        self.result = msgspec.structs.replace(self.result, unsaved_hides=key)
+        """Refuses it if it may need an earlier line's Hides that were not kept. Sources may need any."""
+        if not self.delivery or self.result.failure:
+            return
+        for scope in (
+            unsaved_hides if unsaved_hides and self.sources else ("", scope_of(self.delivery.matter))
+        ):
+            if (earlier := unsaved_hides.get(scope)) and earlier.place < self.result.place:
+                message = (
+                    f"line {earlier.line} has terms to hide that could not be kept; correct it first"
+                    if earlier.line
+                    else f"request {earlier.place} was lost with any Hides in it; upload the file anew"
+                )
+                self.refuse(ApiError(400, _BARRED, message, "mask"))
 
     def refuse(self, error: ApiError) -> None:
         self.result = failed(self.result, error)
 
-    def refuse_as_erased(self, error: ApiError) -> None:
-        """Nothing says what one hid that was erased before it was read."""
+    def refuse_as_erased(self, error: ApiError, *, is_lost: bool = False) -> None:
+        """A line that went with its session had saved its Hides. One that `is_lost` may not have."""
         self.refuse(error)
-        if self.may_hide or not self.content:
+        if is_lost:
             self.result = msgspec.structs.replace(self.result, unsaved_hides="")
 
     async def _keep_hides(self, gateway: Gateway, asker: Asker) -> None:
-        key = ""
+        """Saves those that can be read. If there may be others, its result notes their scope."""
+        scope = ""
         try:
             envelope = _parsed(bytes(self.content).rstrip(BLANK))
             fields = envelope | body if isinstance(body := envelope.get("body"), dict) else envelope
-            if label := convert({"matter": fields.get("matter") or ""}, SessionRequest).matter.strip():
-                key = matter_key(label)
-            elif "matter" in fields or not _MATTER.search(self.content):
-                key = NO_MATTER
-            mask = fields.get("mask")
-            if key != "" and isinstance(mask, dict) and "hide" in mask:
-                hides: requests.Fields = {"matter": label, "mask": {"hide": mask["hide"]}}
-                if not label:
-                    hides |= {"parent": fields.get("previous_response_id") or None, "referred": self.sources}
-                if mask["hide"] and (label or hides["parent"] or hides["referred"]):
-                    await gateway.intake.keep_hides(asker, convert(hides, ConversationRequest))
-                    self.result = msgspec.structs.replace(self.result, hides=key)
-                if _is_understood(mask) and len(_HIDE.findall(self.content)) < 2:
+            label, mask = fields.get("matter"), fields.get("mask")
+            stated = {} if label is None else {"matter": label}
+            if len(_MATTER.findall(self.content)) == ("matter" in fields):
+                scope = scope_of(convert(stated, SessionRequest).matter)
+            if isinstance(mask, dict) and "hide" in mask:
+                hides = convert(stated | {"mask": {"hide": mask["hide"]}}, SessionRequest)
+                await gateway.intake.keep_hides(asker.user, hides)
+                if scope and _is_understood(mask) and len(_HIDE.findall(self.content)) < 2:
                     return
-        except ApiError as error:
-            if error.status != 404:  # A source is gone.
-                raise
-        except StoreError:
+        except (ApiError, StoreError):
             raise
         except RequestError:
             pass
         except Exception as error:  # or one line would hold up its batch until it expires
             structlog.get_logger().error("a line's Hides could not be kept", error=describe(error))
-        self.result = msgspec.structs.replace(self.result, unsaved_hides=key)
+        self.result = msgspec.structs.replace(self.result, unsaved_hides=scope)
 
     async def _ask(self, gateway: Gateway, asker: Asker) -> Ask:
         if isinstance(self.delivery, ResponseRequest):

@@ -69,8 +69,8 @@ class Run:
         self._left_hides = False
         self._unsaved_hides: dict[str, LineResult] = {}
         """The first line with each `LineResult.unsaved_hides`."""
-        self._hiding = defaultdict[str, dict[int, LineResult]](dict)
-        """The lines that have started with Hides, by `LineResult.hides` and by place."""
+        self._deleted: set[int] = set()
+        """The places of the lines that are known to have been erased with a session."""
 
     async def run(self) -> None:
         """Until the batch has ended, or another gateway has taken it."""
@@ -140,8 +140,6 @@ class Run:
             self._known.add(result.place)
             self._repeats(result)
             self._note_unsaved_hides(result)
-            if result.hides and result.unsaved_hides is None:
-                self._hiding[result.hides][result.place] = result
             if result.open:
                 self._open[result.place] = result
             else:
@@ -204,35 +202,28 @@ class Run:
         await self._add([replace(result, open=True) for result in whole])
         fresh = [x for x in wave if not x.result.failure and x.result.place not in self._known]
         if erased := [line for line in wave if not line.content]:
-            reason = await self._why_erased()
-            for line in erased:
-                line.refuse_as_erased(reason)
-                self._note_unsaved_hides(line.result)
+            await self._refuse_erased(erased)
         if stop:
             for line in fresh:
                 line.refuse(results.stopped(stop))
         elif user:
             for line in fresh:
                 line.heed(self._unsaved_hides)
-                await self._heed_erased_hides(line)
             hiding = [line for line in wave if line.result.failure and line.may_hide and line.content]
             wave = [line for line in wave if line.result.failure and not (line.may_hide and line.content)]
             wave += await self._start(user, [x for x in fresh if not x.result.failure] + hiding, saved, turn)
         await self._add(await self._rendered([line.result for line in wave if line.result.failure]))
         return not self._wave
 
-    async def _heed_erased_hides(self, line: Line) -> None:
-        """Its user may have deleted the sessions that kept an earlier line's Hides."""
-        batch, batches = self._batch, self._store.batches
-        if (key := self._relied_on(line)) and not await batches.matter_lasts(batch.user, key):
-            line.refuse_for_erased_hides(key, next(iter(self._hiding[key].values())))
-        elif not line.result.failure and lines.NO_MATTER in self._hiding and line.sources:
-            deleted = await batches.deleted_sessions(batch.id, results.id_prefix(batch))
-            for place in self._hiding[lines.NO_MATTER].keys() & map(batch_ids.place_of, deleted):
-                line.refuse_for_erased_hides(lines.NO_MATTER, self._hiding[lines.NO_MATTER][place])
-
-    def _relied_on(self, line: Line) -> str:
-        return line.matter if not line.result.failure and line.matter in self._hiding else ""
+    async def _refuse_erased(self, erased: list[Line]) -> None:
+        """Lines that had no content when they were read."""
+        file = batch_ids.input_file(self._batch.id)
+        if any(line.result.place not in self._deleted for line in erased):
+            self._deleted = await self._store.files.deleted_places(file)
+        reason, is_kept = await self._why_erased(), bool(await self._store.files.get(file))
+        for line in erased:
+            line.refuse_as_erased(reason, is_lost=is_kept and line.result.place not in self._deleted)
+            self._note_unsaved_hides(line.result)
 
     def _leaves(self, line: Line) -> bool:
         """Whether it may need masking, or rely on what a line that was left would have hidden."""
@@ -284,14 +275,14 @@ class Run:
 
         async def start(line: Line) -> None:
             place = line.result.place
-            origin = BatchLine(batch.id, line.result, saved[place], self._relied_on(line))
+            origin = BatchLine(batch.id, line.result, saved[place])
             asker = Asker(user, batch.order.key_id, line=origin)
             try:
                 async with turn:
                     await line.start(self._gateway, asker, batch)
             except NoSuchSession:
                 if not await self._store.files.is_erased(batch_ids.input_file(batch.id), place):
-                    self._wave.append(line)  # It has a row by now, or its batch or its matter has ended.
+                    self._wave.append(line)  # It has a row by now, or its batch has ended.
                     return
                 line.refuse_as_erased(await self._why_erased())
             except ApiError as error:

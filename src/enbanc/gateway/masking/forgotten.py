@@ -13,9 +13,9 @@ NOTICE = (
 _NOT_IN_BULK = ", first as a draft of its own: until then, prefills and batches' lines are refused"
 
 
-async def require_told(store: Store, context: Context | None, *, is_seen: bool) -> None:
+async def require_told(store: Store, context: Context, *, is_seen: bool) -> None:
     """The refusal `is_seen` unless it goes to a prefill or a batch's line. Only then does it tell her."""
-    if context is None or not context.read.era or not (is_matter(context.own) or context.sources.sessions):
-        return  # It has `mask: false`, the store was never restored, or no earlier Hide could apply.
+    if not (context.read.era and (context.mask or is_matter(context.own) or context.sources.sessions)):
+        return  # It has `mask: false`, the store was never restored, or it has nothing to do with masking.
     if await Forgotten(store.database).is_news_to(context.user, telling=is_seen):
         raise RequestError(NOTICE if is_seen else NOTICE + _NOT_IN_BULK, "mask")

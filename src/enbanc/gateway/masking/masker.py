@@ -1,7 +1,7 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -15,17 +15,15 @@ from enbanc.domain.request import Overlong, RequestError, SessionRequest
 from enbanc.domain.session import NewSession
 from enbanc.domain.spelling import term_key
 from enbanc.domain.turn import Turn
-from enbanc.gateway.masking.choices import Choices, Line, require_few
+from enbanc.gateway.masking.choices import Choices, require_few
 from enbanc.gateway.masking.detector import Detector
 from enbanc.gateway.masking.previews import Progress
-from enbanc.gateway.masking.sources import Sources, no_such_parent
+from enbanc.gateway.masking.sources import Sources
 from enbanc.masking.match.hiding import OWN, Hidden, Source, hide
 from enbanc.masking.match.matching import Effort
 from enbanc.masking.match.parties import ShortForms
-from enbanc.store import Damaged, Store
-from enbanc.store.database import Statement
-from enbanc.store.tables.families import kin_of, no_later_choice
-from enbanc.store.tables.scopes import Change, Choice, Remembered, Scope, is_matter, matter_key, new_family
+from enbanc.store import Store
+from enbanc.store.tables.scopes import NO_MATTER, Change, Choice, Remembered, Scope, is_matter
 
 Tokenize = Callable[[SessionRequest], Awaitable[NewSession]]
 
@@ -37,32 +35,30 @@ _OPENING = 2000
 """The characters by which the cache knows a prompt. A shorter one is not worth keeping."""
 
 
+class NowMasked(Exception):
+    """The request was drawn up unmasked, and turns out to need masking."""
+
+
 @dataclass(eq=False)
 class Context:
     """What the sessions of one request are masked with or pass on, apart from their texts."""
 
     user: str
-    own: str
-    """Its matter's scope, or its family's. A family is stored with a choice or a masked continuation."""
     mask: bool | AskedTerms | None
     sources: Sources
-    further: list[str] = field(default_factory=list)
-    """The scopes of its sources, nearest first."""
-    kin: list[str] = field(default_factory=list)
-    """The other families that grew from the same drafts as its sources. Only their Hides count."""
-    kin_guard: Statement | None = None
-    """It holds until she next makes a choice in any of those, or in a new one."""
     read: Remembered = field(default_factory=lambda: Remembered(0, 0, {}))
-    """All those, as they last were."""
+    """Its scopes, as they last were."""
     progress: Progress = field(default_factory=Progress)
     detected: dict[str, str] = field(default_factory=dict)
     """The kind of each term in any of its prompts."""
-    own_origins: set[str] = field(default_factory=set)
-    """Of its prompts, if they are first drafts with Hides and no matter."""
 
     @property
-    def origins(self) -> set[str]:
-        return self.sources.origins | self.own_origins
+    def own(self) -> str:
+        return self.sources.own
+
+    @property
+    def scopes(self) -> list[str]:
+        return [self.own, *self.sources.further]
 
     @property
     def asked(self) -> AskedTerms:
@@ -70,65 +66,50 @@ class Context:
 
     @property
     def masked(self) -> bool:
-        """A request that does not say is masked if its matter or a source has anything to hide."""
+        """A request that does not say is masked if a matter or a source has anything to hide."""
         if self.mask is not None:
             return bool(self.mask)
-        scopes = self.read.scopes.values()
-        hiding = (each.detected or any(choice.hidden_at for choice in each.choices) for each in scopes)
+        matters = (self.scope(name) for name in self.scopes if is_matter(name))
+        hiding = (each.detected or any(choice.hidden_at for choice in each.choices) for each in matters)
         return self.sources.masked or bool(self.sources.found) or any(hiding)
 
     def scope(self, name: str) -> Scope:
-        scope = self.read.scopes.get(name, Scope())
-        if name in self.kin:
-            hides = (Choice(each.spellings, each.hidden_at) for each in scope.choices if each.hidden_at)
-            return Scope(scope.revision, tuple(hides))
-        return scope
+        return self.read.scopes.get(name, Scope())
 
-    def names_in(self, scopes: Iterable[str]) -> dict[str, str]:
-        return {term: kind for name in scopes for term, kind in self.scope(name).detected.items()}
+    def names_in(self, scopes: Sequence[str]) -> dict[str, str]:
+        """The nearest says of what kind each is."""
+        return {term: kind for name in reversed(scopes) for term, kind in self.scope(name).detected.items()}
 
     def change(self, choices: list[Choice] | None = None, detected: Mapping[str, str] = {}) -> Change:
-        """What its sessions refer to, and do to its own scope."""
-        is_stored = is_matter(self.own) or self.own in self.sources.scopes or self.scope(self.own).revision
-        continues = self.sources.families and self.masked
-        names = [self.own] * bool(is_stored or choices or continues) + self.further
-        revisions = {name: None if self.mask is False else self.scope(name).revision for name in names}
-        revisions |= dict.fromkeys(sorted(self.origins))
-        return Change(revisions, choices, detected, self.kin_guard, self.sources.sessions)
+        """What its sessions were masked by, and do to its own scope."""
+        revisions = {name: None if self.mask is False else self.scope(name).revision for name in self.scopes}
+        return Change(revisions, choices, detected)
 
-    def chosen(self, forms: ShortForms) -> Choices:
-        """The choices of its scopes, with all that it changes."""
-
-        def masked(line: Line) -> dict[str, str]:
-            return forms.added_to((), (self.names_in(line.scopes) | line.hidden).items())
-
-        choices = self.released()
-        choices.hide(map(str.strip, self.asked.hide))
-        for line in *self.sources.lines.values(), Line("", self.own, [self.own], {}, set()):
-            choices.heed(line, partial(masked, line), self.sources.chosen)
-        return choices
-
-    def hiding(self) -> Change:
-        """What its Hides change if it has no text."""
-        choices = self.released()
-        choices.hide(map(str.strip, self.asked.hide))
-        choices.terms(())  # It refuses too many.
-        return self.change(choices.changed())
-
-    def released(self) -> Choices:
-        """The choices of its scopes, once its releases are made."""
+    def choices(self) -> Choices:
+        """Those of its scopes, with those that it asks for."""
         read, asked = self.read, self.asked
-        further = {name: self.scope(name).choices for name in (*self.further, *self.kin)}
-        choices = Choices(self.scope(self.own).choices, further, self.own)
+        further = {name: self.scope(name).choices for name in self.sources.further}
+        choices = Choices(self.scope(self.own).choices, further, in_matter=is_matter(self.own))
+        choices.inherit(self.sources.released)
         seen = {term.strip(): read.counted_in(asked.seen_for(term)) for term in asked.release}
         choices.release(seen, seen.__getitem__)
+        choices.hide(map(str.strip, asked.hide))
+        return choices
+
+    def weighed(self, forms: ShortForms) -> Choices:
+        """Its choices, without the releases that would uncover what a source from elsewhere masked."""
+
+        def masked(scopes: Sequence[str], hidden: dict[str, str]) -> dict[str, str]:
+            return forms.added_to((), (self.names_in(scopes) | hidden).items())
+
+        choices = self.choices()
+        for (released, scopes), hidden in self.sources.unweighed.items():
+            choices.heed(released, partial(masked, scopes, hidden))
         return choices
 
     def agrees_with(self, change: Change) -> bool:
         """Whether nothing new has been read since that was drawn up."""
-        return change.guard == self.kin_guard and all(
-            revision in (None, self.scope(name).revision) for name, revision in change.revisions.items()
-        )
+        return change.revisions == self.change().revisions
 
 
 class Masked(NamedTuple):
@@ -140,43 +121,47 @@ class Masker:
     def __init__(self, store: Store) -> None:
         self._store = store
         self.detector = Detector()
+        self._choosers = set[str]()
+        """The users who are known to have made a choice with no matter."""
 
-    async def begin(self, user: str, label: str, mask: bool | AskedTerms | None, sources: Sources) -> Context:
-        """A draft with no matter joins the family of its nearest source that has no matter either.
-
-        With a new release it founds a family within that one, or the release would reach its siblings.
-        """
-        theirs = sources.scopes
-        family = next(iter(sources.families), None)
-        own = matter_key(label) if label else family or new_family()
-        context = Context(user, own, mask, sources, [each for each in theirs if each != own])
-        await self.refresh(context)
+    async def begin(self, user: str, mask: bool | AskedTerms | None, sources: Sources) -> Context:
+        """The usual request reads nothing. If its user has Hides after all, its write finds that out."""
+        context = Context(user, mask, sources)
+        if mask or context.scopes != [NO_MATTER] or user in self._choosers:
+            await self.refresh(context)
         read, asked = context.read, context.asked
         if any(read.counted_in(asked.seen_for(term)) > read.counted for term in asked.release):
             raise RequestError("mask.seen must be a version that POST /v1/masks gave you", "mask")
-        if own == family and asked.release and (await asyncio.to_thread(context.released)).changed():
-            context.own, context.further = new_family(), theirs
-            await self.refresh(context)
         return context
 
     async def refresh(self, context: Context) -> None:
-        if context.mask is False:
-            return
-        scopes, sources = {context.own, *context.further}, context.sources
-        kin = await kin_of(self._store.database, context.user, sources.origins)
-        read = await self._store.scopes.read(context.user, {*scopes, *kin}, scopes)
-        unread = kin.keys() - read.scopes.keys()  # They may have been deleted meanwhile.
-        if unread and unread & (await kin_of(self._store.database, context.user, sources.origins)).keys():
-            raise Damaged(f"choices of user {context.user} are missing")
-        if not read.scopes.keys() >= set(sources.scopes):
-            # If a source is still there after the read, its scopes must have been too.
-            if len(await self._store.scopes.of(sources.sessions)) < len(sources.sessions):
-                raise no_such_parent()
-            raise Damaged(f"choices of user {context.user} are missing")
-        context.read, context.kin = read, [each for each in kin if each not in scopes]
-        if sources.origins:
-            latest = max(kin.values(), default=0)
-            context.kin_guard = no_later_choice(context.user, sorted(sources.origins), latest)
+        if context.mask is not False:
+            context.read = await self._store.scopes.read(context.user, context.scopes, context.scopes)
+        if context.scope(NO_MATTER).revision:
+            self._choosers.add(context.user)
+
+    async def pass_on(self, new: NewSession, context: Context) -> Masked:
+        """It hides nothing, but passes on to its continuations all that its sources hide.
+
+        A Hide with no matter has only those requests masked that show its term, and not all her programs'.
+        """
+        if context.masked:
+            raise NowMasked
+        if context.scope(NO_MATTER).choices:
+            ordinary, effort = await self.detector.ordinary(), Effort()
+
+            def shown() -> set[str]:
+                terms = Terms(context.choices().hidden())
+                return hide(_texts(new), {}, terms, Source(), ordinary, (), effort).matched
+
+            try:
+                if await asyncio.to_thread(shown):
+                    raise NowMasked
+            finally:
+                effort.abandoned = True
+        if hidden := context.sources.hidden:
+            new = replace(new, absent_names=tuple(hidden.items()))
+        return Masked(new, context.change())
 
     async def detect(
         self, new: NewSession, request: SessionRequest, progress: Progress
@@ -209,19 +194,19 @@ class Masker:
         sources, own = context.sources, context.scope(context.own)
         beside = {term: kind for term, kind in context.detected.items() if term not in detected[0]}
         require_few(len(beside))
-        known = beside | context.names_in([*context.further, context.own])
+        known = beside | context.names_in(context.scopes)
         texts, cache = _texts(new), self.detector.cache
         opening = "".join(text[:_OPENING] for text in texts)[:_OPENING]
         searched, offsets = cache.get(new.user, hash(opening)) or (None, None)
         forms = ShortForms(ordinary, offsets)
 
         def work() -> tuple[Hidden, Terms, Change]:
-            choices = context.chosen(forms)
+            choices = context.weighed(forms)
             terms = Terms(choices.hidden(), choices.terms(sources.chosen).release)
             kinds = forms.added_to(detected[0].items(), known.items())
             source = Source(sources.masks, forms.added_to((), sources.found.items()), sources.sent)
             hidden = hide(texts, kinds, terms, source, ordinary, detected[1], effort, searched)
-            # Of further scopes, it takes the choices that its sources had, and the Hides that its text has.
+            # Beyond its matter's, it takes the choices that its sources had, and the Hides that its text has.
             terms, found = choices.terms(sources.chosen | set(map(term_key, hidden.matched))), {}
             if is_matter(context.own):
                 choices.hide(terms.hide, anew=False)
@@ -262,12 +247,6 @@ class Masker:
             held, forms = context.scope(context.own).detected, ShortForms(await self.detector.ordinary())
             await asyncio.to_thread(_require_room, held, found, forms)
         return changes[0]._replace(detected=found)
-
-
-def unmasked(new: NewSession, context: Context) -> Masked:
-    """It hides nothing, but passes on to its continuations all that its sources hide."""
-    hidden = {term: kind for line in context.sources.lines.values() for term, kind in line.hidden.items()}
-    return Masked(replace(new, absent_names=tuple(hidden.items())), context.change())
 
 
 def _require_room(held: Mapping[str, str], more: Mapping[str, str], forms: ShortForms) -> None:

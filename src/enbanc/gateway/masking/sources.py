@@ -11,14 +11,12 @@ from enbanc.domain.spelling import term_key
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking import choices
-from enbanc.gateway.masking.choices import Line
 from enbanc.masking.match.placeholders import kind_of
-from enbanc.store.tables.families import family_of, is_origin
-from enbanc.store.tables.scopes import digest, is_matter, matter_key
+from enbanc.store.tables.scopes import NO_MATTER, scope_of
 
 _MOST_SCOPES = 1000
-_LINES_A_TERM = 20
-"""Each line holds its own terms, so together they may have this many times the limit on different ones."""
+_GROUPS_A_TERM = 20
+"""Each group of sources holds its own terms, so together they may have this many times the limit."""
 _WORD_WITH_PLACEHOLDER = re.compile(rf"\w{{0,40}}(?:\[?({RESPELT.pattern})\]?\w{{0,40}}){{1,4}}")
 _SEAM = 16
 """The tokens of a prompt that its output may join into one word."""
@@ -26,6 +24,8 @@ _SEAM = 16
 
 @dataclass
 class Sources:
+    own: str
+    """The scope of the new session."""
     masked: bool = False
     masks: tuple[Mask, ...] = ()
     """Of the first that is masked. The new session keeps those placeholders."""
@@ -35,26 +35,20 @@ class Sources:
     """The kind of each term that any of them hid."""
     chosen: set[str] = field(default_factory=set)
     """The keys of the terms that any of them had a choice on."""
+    released: list[str] = field(default_factory=list)
+    """The terms that any of them sent as they are."""
+    hidden: dict[str, str] = field(default_factory=dict)
+    """As `found`, but for what each had released."""
     sessions: list[str] = field(default_factory=list)
-    scopes: list[str] = field(default_factory=list)
-    """Of them all, nearest first."""
-    families: list[str] = field(default_factory=list)
-    """Of those with no matter, nearest first. They need not be stored yet."""
-    origins: set[str] = field(default_factory=set)
-    """Of the first drafts that they grew from."""
-    lines: dict[tuple[str, ...], Line] = field(default_factory=dict)
-    """Sources with the same matter and scopes are of one line."""
+    further: list[str] = field(default_factory=list)
+    """The scopes of them all, but for its own. Any continuation heeds "no matter" too."""
+    unweighed: dict[tuple[frozenset[str], tuple[str, ...]], dict[str, str]] = field(default_factory=dict)
+    """What they hid without regard to its matter's releases, by their released keys and their scopes."""
 
     def add(self, draft: Transcript, scopes: Sequence[str], tokenizer: Tokenizer) -> None:
-        """`scopes` includes its origins."""
-        session = draft.session
-        self.origins.update(filter(is_origin, scopes))
-        scopes = [each for each in scopes if not is_origin(each)]
+        session, others = draft.session, tuple(each for each in scopes if each != self.own)
         self.sessions.append(session.id)
-        self.scopes = list(dict.fromkeys([*self.scopes, *scopes]))
-        if not session.matter:
-            has_one = scopes and not is_matter(scopes[0])
-            self.families.append(scopes[0] if has_one else family_of(session.id))
+        self.further = [x for x in dict.fromkeys([*self.further, *others, NO_MATTER]) if x != self.own]
         found, released = dict(session.absent_names), set[str]()
         if masking := session.masking:
             sent = tuple(turn.content for turn in masking.messages) or (masking.prompt,)
@@ -62,6 +56,7 @@ class Sources:
             if not self.masked:
                 self.masked, self.masks = True, masking.masks
             released.update(map(term_key, masking.terms.release))
+            self.released = list(dict.fromkeys([*self.released, *masking.terms.release]))
             self.chosen.update(map(term_key, masking.terms.hide), released)
             # The words that its models built on a placeholder. [Person 1]ian was shown as Idaian.
             written = tokenizer.decode([*session.prompt[-_SEAM:], *draft.tokens])
@@ -74,32 +69,19 @@ class Sources:
             found = built | found | {mask.text: kind_of(mask.placeholder) for mask in masking.masks}
         self.found |= found
         hidden = {term: found[term] for term in found if not released or term_key(term) not in released}
-        if masking:
-            matter = matter_key(session.matter) if session.matter else ""
-            self._join(Line(digest(tuple(scopes) or session.id), matter, scopes, hidden, released))
-        else:  # It brought its scopes together without weighing one's releases against another's names.
-            for scope in scopes:
-                self._join(Line(digest((scope,)), scope, [scope], {}, set()))
-            if hidden:
-                self._join(Line(digest(session.id), "", [], hidden, set()))
+        self.hidden |= hidden
+        if not (masking and session.matter and scope_of(session.matter) == self.own):
+            self.unweighed.setdefault((frozenset(released), others), {}).update(hidden)
         self._require_few()
-
-    def _join(self, new: Line) -> None:
-        line = self.lines.setdefault((new.matter, *new.scopes), new)
-        line.name = min(line.name, new.name)
-        line.hidden |= new.hidden
-        line.released &= new.released
 
     def _require_few(self) -> None:
         choices.require_few(len(self.found) + len(self.chosen))
-        choices.require_few(
-            sum(len(x.scopes) + len(x.hidden) + len(x.released) for x in self.lines.values()) // _LINES_A_TERM
-        )
-        if max(len(self.scopes), len(self.origins) // 2) >= _MOST_SCOPES:  # A first draft has two.
-            message = (
-                f"a session can descend from {_MOST_SCOPES:,} matters or first drafts; send its text anew"
+        held = sum(len(keys) + len(scopes) + len(names) for (keys, scopes), names in self.unweighed.items())
+        choices.require_few(held // _GROUPS_A_TERM)
+        if len(self.further) >= _MOST_SCOPES:
+            raise RequestError(
+                f"a session can descend from {_MOST_SCOPES:,} matters; send its text anew", "mask"
             )
-            raise RequestError(message, "mask")
 
 
 def named_by(request: SessionRequest) -> list[str]:

@@ -21,7 +21,7 @@ from enbanc.masking.match.words import Ordinary
 from enbanc.store import Store
 from enbanc.store.database import Statement
 from enbanc.store.integrity.inventory import apart
-from enbanc.store.tables.scopes import digest, is_matter
+from enbanc.store.tables.scopes import digest
 from enbanc.store.tables.unstarted import Reach, failing
 
 _AT_ONCE = 16
@@ -44,17 +44,16 @@ class Withdrawals:
     def __init__(self, store: Store, detector: Detector, closed: Callable[[str], None]) -> None:
         self._store, self._detector, self._closed = store, detector, closed
 
-    async def before_hide(self, context: Context | None, looks: Looks) -> list[Statement]:
+    async def before_hide(self, context: Context, looks: Looks) -> list[Statement]:
         """For a request's write. They fail what its Hides take back, or undo the write if more waits by then.
 
         Each call reads only the sessions that were saved since the last.
         """
-        if not context or not (terms := context.asked.hide):
+        if not (terms := context.asked.hide):
             return []
-        origins = () if is_matter(context.own) else context.origins
-        reach = Reach(context.user, context.own, origins, context.sources.sessions)
+        reach = Reach(context.user, context.own, context.sources.sessions)
         await self._look(context.user, await self._store.unstarted.within(reach, looks.seen), terms, looks)
-        return [reach.only([*looks.own, *looks.seen]), *[failing(looks.due, _HIDDEN)] * bool(looks.due)]
+        return [*reach.only([*looks.own, *looks.seen]), *[failing(looks.due, _HIDDEN)] * bool(looks.due)]
 
     async def after_write(self, due: list[str]) -> None:
         """One that had got a token by then goes on."""

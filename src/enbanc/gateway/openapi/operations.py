@@ -11,6 +11,7 @@ from enbanc.domain.usage import UsageReport
 from enbanc.gateway.batches import shapes as batches
 from enbanc.gateway.batches.routes import JSON_LINES
 from enbanc.gateway.masking.always import AlwaysMasked, MaskingRule
+from enbanc.gateway.masking.erasing import Chosen, Erased
 from enbanc.gateway.masking.previews import Preview
 from enbanc.gateway.openai import shapes
 from enbanc.gateway.openai.responses import Response
@@ -132,6 +133,22 @@ GROUPS: dict[str, list[Operation]] = {
         ),
         Operation("POST /v1/documents/text", "Read a Word file, sent as the body.", DocumentText),
         Operation("GET /v1/matters", "List the labels that you have used.", views.Matters),
+        Operation(
+            "GET /v1/choices",
+            "See what a matter hides and releases.",
+            Chosen,
+            query={"matter": ("string", "Its label. Leave it out for no matter.")},
+        ),
+        Operation(
+            "DELETE /v1/choices",
+            "Erase a matter's Hides and releases. Deleting its drafts does not.",
+            Erased,
+            query={
+                "matter": ("string", "Its label, or empty for no matter."),
+                "all": ("integer", "1, in place of `matter`, erases those of all your matters."),
+                "seen": ("integer", "The `version` that you saw. Later Hides stay. By default the latest."),
+            },
+        ),
         Operation("GET /v1/me", "See who you are, who receives your prompts, and the limits.", views.Me),
     ],
     "Published precedents": [
@@ -251,6 +268,7 @@ GROUPS: dict[str, list[Operation]] = {
         Operation("GET /v1/admin/users", "List users and the ids of their keys.", admin.Accounts),
         Operation("POST /v1/admin/users/{id}/revoke", "Revoke all of a user's keys.", keys.Revoked),
         Operation("POST /v1/admin/users/{id}/admit", "Let a revoked user sign in again.", admin.Admitted),
+        Operation("DELETE /v1/admin/users/{id}/choices", "Erase a user's Hides and releases.", Erased),
         Operation("POST /v1/admin/keys/{id}/revoke", "Revoke one key.", keys.Revoked),
         Operation("GET /v1/admin/rosters", "List rosters and the models on offer.", rosters.RosterList),
         Operation("POST /v1/admin/rosters", "Make a roster current.", RosterRecord, rosters.NewRoster, 201),

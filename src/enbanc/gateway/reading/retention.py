@@ -9,6 +9,7 @@ import structlog
 
 from enbanc.store import Store, Unavailable
 from enbanc.store.backup.periods import DOCUMENT, Period, decode
+from enbanc.store.tables import names
 from enbanc.wire.reuse import IDLE_S
 
 PREFILL_MINUTES = 2 * int(IDLE_S) // 60
@@ -53,9 +54,19 @@ async def expire(store: Store) -> int:
         if not await store.erasures.erase_older(now - days * _DAY_MINUTES):
             break
         await asyncio.sleep(_BETWEEN_BATCHES_S)
-    while await store.sessions.delete_stranded():  # noqa: ASYNC110
-        await asyncio.sleep(_BETWEEN_BATCHES_S)
     return total
+
+
+async def forget_names(store: Store) -> NoReturn:
+    """Of the matters whose last sessions expired. A draft may yet follow a prefill, so it looks twice."""
+    before = set[tuple[str, str]]()
+    while True:
+        await asyncio.sleep(PREFILL_MINUTES * _MINUTE_S)
+        with contextlib.suppress(Unavailable):
+            now = await names.unused(store.database)
+            for user, scope in now & before:
+                await names.forget(store.database, user, [scope])
+            before = now
 
 
 async def count_minutes(store: Store) -> NoReturn:

@@ -18,7 +18,7 @@ from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.events import Event, events, reading_of
 from enbanc.gateway.reading.hub import Hub, Tail
 from enbanc.store import Store, User
-from enbanc.store.tables import deleters
+from enbanc.store.tables import deleters, names
 
 Events = AsyncGenerator[Event, None]
 MOST_STREAMS_PER_USER = 4000
@@ -115,20 +115,22 @@ class SessionService:
                 self.closed(name)
 
     async def delete(self, session_id: str) -> None:
-        """Erase a session, whoever owns it. What goes with it goes first, so that a retry finds the rest."""
+        """Erase a session, whoever owns it. A draft takes along her prefills, which may have its prompt.
+
+        They go first, so that a retry finds them, and again afterwards, since one may land meanwhile.
+        """
         owner = await deleters.note_owner(self._store.database, session_id)
-        await self._erase(await self._store.sessions.going_with(session_id))
+        drafter = owner[0] if owner and not session_id.startswith(PREFILL) else None
+        await self._erase_prefills(drafter)
         if not await self._store.sessions.delete(session_id):
             raise no_such_session()
         self.closed(session_id, deleted=True)
+        await self._erase_prefills(drafter)
         if owner:
-            user, matter = owner
-            if not session_id.startswith(PREFILL):
-                await self._erase(await self._store.sessions.late_prefills(user, matter))
-            await self._erase(await self._store.sessions.left_by(user, session_id))
+            await names.forget(self._store.database, *owner)
 
-    async def _erase(self, unlisted: list[str]) -> None:
-        for name in unlisted:
+    async def _erase_prefills(self, user: str | None) -> None:
+        for name in await self._store.sessions.prefills(user) if user else ():
             await self._store.sessions.delete(name)
             self.closed(name, deleted=True)
 

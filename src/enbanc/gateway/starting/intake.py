@@ -19,7 +19,7 @@ from msgspec.structs import asdict, replace
 
 from enbanc.config import GatewayConfig
 from enbanc.domain.request import Limits, RequestError, SessionRequest, dated, seed_of
-from enbanc.domain.session import HOLDER, PREFILL, NewSession, Session
+from enbanc.domain.session import PREFILL, NewSession, Session
 from enbanc.domain.turn import today
 from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.cluster.catalog import Catalog, Entry
@@ -29,7 +29,7 @@ from enbanc.gateway.http.replies import ApiError, StoreAway, invalid_key
 from enbanc.gateway.limits.shares import visit
 from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.forgotten import require_told
-from enbanc.gateway.masking.masker import Context
+from enbanc.gateway.masking.masker import Context, NowMasked
 from enbanc.gateway.masking.withdrawing import Looks, Withdrawals
 from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.sessions import SessionService
@@ -44,7 +44,7 @@ from enbanc.store.tables.batches import BatchLine
 from enbanc.store.tables.queue import Open
 from enbanc.store.tables.recipes import is_long
 from enbanc.store.tables.scopes import Change
-from enbanc.store.tables.sessions import Conditions, Outdated, Sibling, holder, new_id, scopes_of
+from enbanc.store.tables.sessions import Conditions, Outdated, Sibling, new_id
 from enbanc.store.tables.timings import Preparation
 from enbanc.wire.feed import Nudge
 
@@ -75,16 +75,14 @@ class Asker:
     """If its sessions are wanted only while its connection lasts, the digest by which a resend finds them."""
     has_written: bool = False
     """Whether it has sent a write that the store did not turn down."""
+    must_mask: bool = False
+    """Whether it was drawn up unmasked, and then met a Hide or a rule."""
     arrived_at: float = field(default_factory=time.monotonic)
     masking_s: float = 0.0
 
     def preparation(self) -> Preparation:
         accepting_s = time.monotonic() - self.arrived_at - self.masking_s
         return Preparation(round(1000 * accepting_s), round(1000 * self.masking_s))
-
-
-class _NowMasked(Exception):
-    """The request was drawn up unmasked, and a Hide or a rule has come since."""
 
 
 @dataclass
@@ -136,18 +134,14 @@ class Intake:
         """Starts them all on one roster, or leaves none behind. End tied ones with `Takeover`."""
         return [session for session, _ in await self._start(asker, ask)]
 
-    async def keep_hides(self, asker: Asker, request: SessionRequest) -> None:
-        """Saves only the Hides of a batch's line that has failed. The later lines rely on them."""
-        user, line, context = asker.user, asker.line, await self._drafts.context(asker.user, request)
-        assert line and context
-        new = holder(user.id, (await self._catalog.current()).id, request.matter.strip())
-        create = partial(self._store.sessions.create, new, session_id=HOLDER + line.session(0))
-        looks = Looks()
+    async def keep_hides(self, user: User, request: SessionRequest) -> None:
+        """Saves only the Hides of a batch's line that has failed."""
+        context, looks = await self._drafts.context(user, request), Looks()
         while True:
-            change = await asyncio.to_thread(context.hiding)
-            withdrawing = await self.withdrawals.before_hide(context, looks)
-            with contextlib.suppress(Outdated):
-                await create(conditions=Conditions(change=change, guard=line.guard), beside=withdrawing)
+            change = context.change(await asyncio.to_thread(lambda: context.choices().changed()))
+            if await self._store.scopes.change(
+                user.id, change, await self.withdrawals.before_hide(context, looks)
+            ):
                 return await self._note_withdrawn(looks.due)
             await self._drafts.masker.refresh(context)
 
@@ -156,7 +150,6 @@ class Intake:
     ) -> previews.Preview:
         """The masking of the session that a request with a `mask` would start."""
         context = await self._drafts.context(user, request)
-        assert context
         context.progress = progress
         draft = await self._drafts.draw_up(user, dated(request), await self._catalog.current(), context)
         return previews.of((await draft.finish())[0], context.read.version)
@@ -200,8 +193,8 @@ class Intake:
                 return await self._start_on(entry, asker, ask(entry.roster.vocabulary.chat))
             except RosterRetired:
                 entry = await self._catalog.current()
-            except _NowMasked:
-                continue
+            except NowMasked:
+                asker.must_mask = True
             except (RequestError, ApiError) as error:
                 if isinstance(error, StoreAway) or getattr(error, "status", 400) in (401, 429):
                     raise
@@ -217,7 +210,8 @@ class Intake:
         digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
         sent: list[_Write] = []
         try:
-            context, drawn_at = await self._drafts.context(user, asked[0]), time.monotonic()
+            context = await self._drafts.context(user, asked[0], must_mask=asker.must_mask)
+            drawn_at = time.monotonic()
             is_seen = not (asker.line or asked[0].id_prefix.startswith(PREFILL))
             await require_told(self._store, context, is_seen=is_seen)
             drafts: list[Draft] = []
@@ -226,7 +220,7 @@ class Intake:
                 drafts += [draft.seeded(seed_of(each)) for each in choices]
             for draft in drafts:  # Any of them may be refused.
                 await draft.finish()
-            asker.masking_s += (time.monotonic() - drawn_at) * bool(context and context.masked)
+            asker.masking_s += (time.monotonic() - drawn_at) * context.masked
             visit().step_aside()
             started = await self._save(asker, drafts, context, digest, sent)
             for _ in started:
@@ -240,7 +234,7 @@ class Intake:
         return started
 
     async def _save(
-        self, asker: Asker, drafts: list[Draft], context: Context | None, digest: bytes, sent: list[_Write]
+        self, asker: Asker, drafts: list[Draft], context: Context, digest: bytes, sent: list[_Write]
     ) -> list[_Started]:
         """Notes in `sent` what it last sent to the store."""
         news, change = await self._finish(drafts, context)
@@ -276,19 +270,15 @@ class Intake:
                 except KeyRevoked:
                     raise invalid_key() from None
                 except Outdated:
-                    if context:
-                        await self._drafts.masker.refresh(context)
+                    await self._drafts.masker.refresh(context)
                     if not first.new.masking:
-                        await self._require_still_unmasked(asker, context)
+                        await self._require_no_rule(asker)
         await self._note_withdrawn(looks.due)
         return started
 
-    async def _finish(
-        self, drafts: list[Draft], context: Context | None
-    ) -> tuple[list[NewSession], Change | None]:
+    async def _finish(self, drafts: list[Draft], context: Context) -> tuple[list[NewSession], Change]:
         finished = [await draft.finish() for draft in drafts]
-        changes = [change for _, change in finished if change]
-        change = await self._drafts.masker.together(context, changes) if context else None
+        change = await self._drafts.masker.together(context, [change for _, change in finished])
         return [new for new, _ in finished], change
 
     @contextlib.asynccontextmanager
@@ -308,25 +298,27 @@ class Intake:
                 await asyncio.sleep(0)
             yield admitted
 
-    async def _require_still_unmasked(self, asker: Asker, context: Context | None) -> None:
+    async def _require_no_rule(self, asker: Asker) -> None:
         if (user := (await self._store.accounts.holders([asker.key_id])).get(asker.key_id)) is None:
             raise invalid_key()
         asker.user = user
-        if user.always_masked or (context and context.masked):
-            raise _NowMasked
+        if user.always_masked:
+            raise NowMasked
 
     async def _note_withdrawn(self, due: list[str]) -> None:
         if due:
             await outwait(partial(self.withdrawals.after_write, due), self._config.store_wait_s)
 
     @contextlib.asynccontextmanager
-    async def _turn(self, news: list[NewSession], change: Change | None) -> AsyncIterator[None]:
+    async def _turn(self, news: list[NewSession], change: Change) -> AsyncIterator[None]:
         """The store writes a user's scopes and chunks one at a time. Waiting here spares its connections."""
         async with contextlib.AsyncExitStack() as stack:
-            if scopes_of(new := news[0], change) or any(map(is_long, news)):
+            if change.scopes or any(map(is_long, news)):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_TURN_S):
-                        await stack.enter_async_context(self._writing.setdefault(new.user, asyncio.Lock()))
+                        await stack.enter_async_context(
+                            self._writing.setdefault(news[0].user, asyncio.Lock())
+                        )
             yield
 
     async def _send(self, write: _Write, asker: Asker) -> list[_Started]:

@@ -20,21 +20,20 @@ from enbanc.domain.request import (
     resolve_tidied,
     tidied,
 )
-from enbanc.domain.session import Detail, NewSession, Session
+from enbanc.domain.session import Detail, NewSession
 from enbanc.domain.settings import Settings
 from enbanc.gateway.cluster.catalog import Catalog, Entry
 from enbanc.gateway.masking import previews
-from enbanc.gateway.masking.masker import Context, Masker, unmasked
+from enbanc.gateway.masking.masker import Context, Masker
 from enbanc.gateway.masking.sources import Sources, named_by, no_such_answer, no_such_parent
 from enbanc.gateway.starting import overlong
 from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
 from enbanc.store import Store, StoreError, User
 from enbanc.store.tables.deleters import Deleters, tag_of
-from enbanc.store.tables.families import is_origin, origin_at, origin_of
-from enbanc.store.tables.scopes import Change
+from enbanc.store.tables.scopes import Change, scope_of
 
-Finished = tuple[NewSession, Change | None]
+Finished = tuple[NewSession, Change]
 _Result = TypeVar("_Result")
 _MESSAGE_LENGTH = 100
 """Characters that cost about as much as rendering one message, however short it is."""
@@ -43,8 +42,6 @@ _BEFORE_MASKING = 2
 _GIVE_UP_AFTER = 200_000
 """Tokens past the limit."""
 _EXPIRE_EVERY_S = 2.0
-_OLDEST = 20
-"""Of an old continuation and its ancestors, so many become origins."""
 
 
 class Draft(NamedTuple):
@@ -89,19 +86,11 @@ class Drafts:
         self._tokenizing.close()
         self.masker.detector.close()
 
-    async def context(self, user: User, request: SessionRequest) -> Context | None:
-        """None if the request has nothing to hide or to pass on."""
-        mask = request.mask or user.always_masked or request.mask
-        sources, label = await self._sources(user, request), request.matter.strip()
-        return (
-            await self.masker.begin(user.id, label, mask, sources)
-            if mask or label or sources.sessions
-            else None
-        )
+    async def context(self, user: User, request: SessionRequest, *, must_mask: bool = False) -> Context:
+        mask = request.mask or user.always_masked or must_mask or request.mask
+        return await self.masker.begin(user.id, mask, await self._sources(user, request))
 
-    async def draw_up(
-        self, user: User, request: SessionRequest, entry: Entry, context: Context | None
-    ) -> Draft:
+    async def draw_up(self, user: User, request: SessionRequest, entry: Entry, context: Context) -> Draft:
         """Its date must be settled. Draw up all of a request's prompts before any is finished."""
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
@@ -119,28 +108,28 @@ class Drafts:
                 count = partial(overlong.exactly, error, entry.tokenizer)
                 raise await self._tokenizing.run(user.id, len(error.prompt), count) from None
 
-        masking = context if context and context.masked else None
-        new = await advising(tokenize(request, masking is not None))
-        detected = masking and await self.masker.detect(new, request, masking.progress)
-        if masking and detected:
-            masking.detected = detected[0] | masking.detected
-            if masking.asked.hide and not (new.matter or masking.sources.sessions):
-                masking.own_origins.add(origin_of(new))
-        last: Finished = new, None
+        new, detected = await advising(tokenize(request, context.masked)), None
+        if context.masked:
+            detected = await self.masker.detect(new, request, context.progress)
+            context.detected = detected[0] | context.detected
+        last: Finished | None = None
 
         async def finish() -> Finished:
             nonlocal last
-            if context and not detected:
-                last = unmasked(new, context)
-            elif context and detected and not (last[1] and context.agrees_with(last[1])):
-                last = await advising(self.masker.mask(new, request, context, detected, tokenize))
+            if not (last and context.agrees_with(last[1])):
+                masker = self.masker
+                last = await advising(
+                    masker.mask(new, request, context, detected, tokenize)
+                    if detected
+                    else masker.pass_on(new, context)
+                )
             previews.require(request.preview, last[0])
             return last
 
         return Draft(request, finish)
 
     async def _sources(self, user: User, request: SessionRequest) -> Sources:
-        sources = Sources()
+        sources = Sources(scope_of(request.matter))
         referred = request.referred if isinstance(request, ConversationRequest) else ()
         names = named_by(request)
         scopes = await self._store.scopes.of(names)
@@ -150,20 +139,8 @@ class Drafts:
                 if name in referred:
                     raise no_such_answer(name)
                 raise no_such_parent("mask_like" if name == request.mask_like else "parent")
-            if not any(map(is_origin, scopes[name])):
-                scopes[name] += await self._origins(draft.session)
             sources.add(draft, scopes[name], (await self._catalog.get(draft.session.roster)).tokenizer)
         return sources
-
-    async def _origins(self, session: Session) -> set[str]:
-        """Of one that has none saved: a first draft, or a continuation from before schema 8."""
-        first, line = session, [session.id]
-        while first.parent:
-            line.append(first.parent)
-            if not (parent := await self._store.sessions.get(first.parent, Detail.TEXT)):
-                break
-            first = parent
-        return {origin_of(session), origin_of(first), *map(origin_at, line[-_OLDEST:])}
 
     def _resolve(
         self, user: User, request: SessionRequest, entry: Entry, to_mask: bool

@@ -46,7 +46,6 @@ from enbanc.store.database import Database, Migration, Reader, closing
 from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity import checking
 from enbanc.store.integrity.inventory import Loss, lost_entries
-from enbanc.store.integrity.lost_scopes import refer_all_again
 from enbanc.store.layout import layout
 from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.opening import connect, require_file, snapshot
@@ -55,18 +54,17 @@ from enbanc.store.tables.accounts import ALWAYS_MASKED, EVERYBODY, Accounts, rev
 from enbanc.store.tables.erasures import Erasures
 from enbanc.store.tables.forgotten import Forgotten
 from enbanc.store.tables.registry import Registry
-from enbanc.store.tables.scopes import Scopes
 
 _TRIES = 3
-_NAMED_SINCE, _COUNTED_SINCE = 6, 7
-"""The versions that gave a store its id, and counted users' choices."""
+_NAMED_SINCE = 6
+"""The version that gave a store its id."""
 
 
 class Restored(NamedTuple):
     sessions: int
     live_keys: int
     taken_at: float
-    """Terms that were hidden after this time may be forgotten, if only with the sessions that are gone."""
+    """Terms that were hidden after this time may be forgotten."""
     removals_at: float
     """Deletions, cancellations and revocations after this time may be unknown to the restored store."""
     lost_precedents: int
@@ -93,11 +91,6 @@ class Source(NamedTuple):
     """Of its schema, before it was migrated."""
     unread: frozenset[str] = frozenset()
     """The tables that lack rows which could not be read, when it was backed up or migrated."""
-
-    @property
-    def converted(self) -> bool:
-        """It is older than the counts of users' choices, so its own were begun afresh."""
-        return self.version < _COUNTED_SINCE
 
 
 def unwatched(sessions: int) -> None:
@@ -263,7 +256,6 @@ async def restore_from(
         target = await stack.enter_async_context(filling(address))
         await target.claim(MIGRATIONS)
         unread = await copying.copy_all(backup.database, target, tables, progress)
-        await refer_all_again(target)
         if removals:
             await copying.note_completions(later.database, target, tables)
             await copying.repeat_removals(later.database, target, tables)
@@ -278,12 +270,12 @@ async def restore_from(
                 later.database, target, tables, has_texts=has_texts
             )
             await copying.update_private(later.database, target, tables, replace=not is_record)
+            await hides.repeat_erasures(backup.database, target)
         in_doubt = await periods.keep_longer(backup.database, later.database, target)
-        await refer_all_again(target)
-        await Scopes(target).erase_orphans()
         await Erasures(target).erase_due()
+        await hides.forget_unused_names(target)
         if knows_all and not later.stamp.closed:  # Only the old store itself has the last Hides and rules.
-            await Forgotten(target).note(await hides.by_choices(target, later.database, tables))
+            await Forgotten(target).note(await hides.with_losses(target, later.database))
         else:
             await Forgotten(target).note(await hides.anybody(target))
             await Registry(target).put(ALWAYS_MASKED + EVERYBODY, b"yes")
@@ -297,9 +289,7 @@ async def restore_from(
         )
         taken_at = backup.stamp.taken_at
         lacking = await checking.losses(target.database) or _parts_of(unread | backup.unread | later.unread)
-        await target.complete(
-            [*later.stamp.lineage, Fork(taken_at, backup.stamp.counts, converted=backup.converted)]
-        )
+        await target.complete([*later.stamp.lineage, Fork(taken_at, backup.stamp.counts)])
         await target.open()
     removals_at = max(later.stamp.taken_at, taken_at) if knows_all else taken_at
     return Restored(
@@ -344,12 +334,7 @@ async def move(origin: str, address: str, *, progress: Progress = unwatched) -> 
         async with checked(origin) as closed:
             if await copying.copy_all(closed.database, target, layout(MIGRATIONS), progress) or closed.unread:
                 raise Damaged(f"{origin} is damaged, and was not moved: run `enbanc store check`")
-        await refer_all_again(target)
-        await Scopes(target).erase_orphans()
-        lineage = [
-            *stamp.lineage,
-            Fork(closed.stamp.taken_at, closed.stamp.counts, converted=closed.converted),
-        ]
+        lineage = [*stamp.lineage, Fork(closed.stamp.taken_at, closed.stamp.counts)]
         await target.complete(lineage, path.resolve())
         await fence.hand_over(path)
         await target.open()

@@ -15,7 +15,7 @@ from enbanc.store.migrations import MIGRATIONS
 from enbanc.store.migrations.scopes import matters_of
 from enbanc.store.schema import VERSION
 from enbanc.store.tables.registry import CHANGE
-from enbanc.store.tables.scopes import choices_in, matter_key
+from enbanc.store.tables.scopes import choices_in, erasures, matter_key
 from enbanc.wire.identity.certificates import revoked_grants
 from enbanc.wire.identity.credentials import AUTHORITY_DOCUMENT, REVOCATIONS_DOCUMENT
 
@@ -84,14 +84,24 @@ async def lost(later: Reader, backup: Reader, *also: Kind) -> str | None:
 async def lost_term(restored: Reader, backup: Reader) -> str | None:
     """For a store that was restored from an earlier state, and so may never have had the backup's terms.
 
-    Any other has them if it has the backup's sessions and deletions, since terms change only with those.
+    Any other has them if it has the backup's sessions and deletions. It need not have those of a matter that
+    it has erased, nor the names of one that has no draft left. Before schema 9, choices went with those too.
     """
-    if "terms" not in await table_names(backup):
+    if "terms" not in (tables := await table_names(backup)):
         return None
-    for (user,) in await backup.read("SELECT DISTINCT user_id FROM sessions"):
+    is_lasting = "scopes" in tables and "session_scopes" not in tables
+    erased = {each[:2] for each in await erasures(restored) - await erasures(backup)}
+    for (user,) in await backup.read(
+        f"SELECT DISTINCT user_id FROM {'scopes' if is_lasting else 'sessions'}"
+    ):
         kept = await _terms(restored, user)
-        if any(scope in kept and own - kept[scope] for scope, own in (await _terms(backup, user)).items()):
-            return "a term"
+        for scope, own in (await _terms(backup, user)).items():
+            held = kept.get(scope, set() if is_lasting else own)
+            wanted = {kind for _, kind in held} | (
+                {"hidden", "released"} if (user, scope) not in erased else set()
+            )
+            if any(kind in wanted for _, kind in own - held):
+                return "a term"
     return None
 
 

@@ -52,8 +52,8 @@ _OUTSIDE_DIRECTORY = (
     *("live", "pages", "sessions", "coordinators", "uptime", "gateways", "waiting_requests"),
     *("search_words", "search_blocks", "inventory", "chunks", "chunk_refs"),
 )
-_GO_WITH_SESSIONS = ("scopes", "terms", "choice_versions")
-"""Their rows go only with sessions, if ever. So a restore keeps one that a later state has lost."""
+_OF_MASKING = ("scopes", "terms", "choice_versions")
+"""A restore keeps a row of these that a later state has lost."""
 _OF_BATCHES = ("files", "file_pieces", "batches", "batch_results", "erasures")
 """A restore takes these from the same moment as the sessions, so that a batch runs again what is missing."""
 _OF_USAGE = ("usage_totals", "usage_entries")
@@ -82,9 +82,10 @@ async def copy_all(source: Reader, target: Database, tables: Layout, progress: P
     await target.write("UPDATE uptime SET minutes = $1", await minutes_of(source))
     if entries := tables.get("inventory"):  # The target lists what it was given, but not what was lost.
         columns = list(entries.columns)
-        for some in reading.lost(LISTED.keys() & tables, columns), reading.entries("scopes", columns):
-            async for rows in some:
-                await _write(target, entries, columns, rows, ())
+        async for rows in reading.lost(LISTED.keys() & tables, columns):
+            await _write(target, entries, columns, rows, ())
+        async for rows in reading.entries("scopes", columns):  # The row may be older than its entry.
+            await _write(target, entries, columns, rows, columns)
         await _copy_texts_of_lost_sessions(reading, target)
         await _repeat_missed_writes(reading, target)
         with contextlib.suppress(Damaged):
@@ -259,7 +260,7 @@ async def update_private(source: Reader, target: Database, tables: Layout, *, re
     done = {*_OUTSIDE_DIRECTORY, *IN_A_RECORD, *_OF_BATCHES, *_OF_USAGE} - {"expiries", "choice_versions"}
     for table in tables.values():
         if table.name not in done and SESSION_ID not in table.columns:
-            if replace and table.name not in _GO_WITH_SESSIONS:
+            if replace and table.name not in _OF_MASKING:
                 await target.write(f"DELETE FROM {table.name}")
             await _copy(later, target, table, overrule=table.columns)
 

@@ -1,10 +1,12 @@
-"""Whose Hides a restore may have lost."""
+"""Whose Hides a restore may have lost, and which it must erase again."""
 
-from enbanc.store.backup.reading import Reading
-from enbanc.store.database import Database, Reader, Row
-from enbanc.store.layout import Layout
-from enbanc.store.tables.families import is_origin
-from enbanc.store.tables.scopes import choices_in, is_matter
+import contextlib
+
+from enbanc.store.database import Database, Reader
+from enbanc.store.errors import Damaged
+from enbanc.store.integrity import lost_scopes
+from enbanc.store.tables import names
+from enbanc.store.tables.scopes import Scopes, erasures
 from enbanc.store.tables.unstarted import failing
 
 _WAITED = "it had not started when the store was backed up, and its masking may be outdated; send it again"
@@ -22,22 +24,21 @@ async def withdraw_waiting(restored: Database) -> int:
     return len(waiting)
 
 
-async def by_choices(restored: Reader, later: Reader, tables: Layout) -> set[str]:
-    """A matter that has no draft in the backup is gone, with its Hides. Its label can be used again.
-
-    So is a family, whose Hides may have bound its kin if she has any continuation.
-    """
-    ours, theirs = [await _all(each, tables, "scopes", "scope", "choices") for each in (restored, later)]
-    kept, readable = ({row[:2] for row in rows} for rows in (ours, theirs))
-    continuing = {user for user, scope in readable if is_origin(scope)}
-    return {
-        user
-        for user, scope, choices in theirs - ours
-        if (is_matter(scope) or (user, scope) in kept or user in continuing)
-        and any(x.hidden_at for x in choices_in(choices, 1))
-    } | {user for user, _ in await _all(later, tables, "session_scopes", "scope") - readable}
+async def with_losses(restored: Reader, later: Reader) -> set[str]:
+    """A restore takes every scope from the old store, but for those that it has lost."""
+    try:
+        return {loss.id.partition(" ")[0] async for some in lost_scopes.losses(later) for loss in some}
+    except Damaged:
+        return await anybody(restored)
 
 
-async def _all(database: Reader, tables: Layout, table: str, *columns: str) -> set[Row]:
-    found = Reading(database, tables).whole(tables[table], ["user_id", *columns])
-    return {tuple(row) async for rows in found for row in rows}
+async def repeat_erasures(backup: Reader, restored: Database) -> None:
+    """A record of removals has only the notes of them. A lost scope stays lost."""
+    for erasure in await erasures(restored) - await erasures(backup):
+        with contextlib.suppress(Damaged):
+            await Scopes(restored).erase(*erasure)
+
+
+async def forget_unused_names(restored: Database) -> None:
+    for user, scope in await names.unused(restored):
+        await names.forget(restored, user, [scope])

@@ -49,8 +49,6 @@ class Fork(msgspec.Struct, frozen=True):
     taken_at: float
     counts: list[int]
     id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
-    converted: bool = False
-    """That state was older than the counts of users' choices, which were therefore begun afresh."""
 
 
 class Stamp(NamedTuple):
@@ -77,15 +75,6 @@ class Stamp(NamedTuple):
         return all(
             ancestor.taken_at <= fork.taken_at and _reach(fork.counts, ancestor.counts)
             for fork in self.lineage[len(ancestor.lineage) :]
-        )
-
-    def counts_on_from(self, copy: "Stamp") -> bool:
-        """Whether its counts of choices went on from those of a backup, or of a store restored from one."""
-        shared = sum(ours == theirs for ours, theirs in zip(self.lineage, copy.lineage, strict=False))
-        apart = copy.lineage[shared:]
-        moment = apart[0].taken_at if apart else copy.taken_at
-        return not any(fork.converted for fork in apart) and all(
-            moment <= fork.taken_at for fork in self.lineage[shared:]
         )
 
 

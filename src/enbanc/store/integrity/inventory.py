@@ -25,9 +25,9 @@ _NOUNS = {
     "search_words": "the search entry of session",
     "search_blocks": "the search index of user",
     "tombstones": "the tombstone of session",
-    "scopes": "the hidden terms of one matter or draft of user",
+    "scopes": "the hidden terms of one matter of user",
     "choice_versions": "the count of the choices of user",
-    "session_scopes": "the reference to the hidden terms of session",
+    "scope_entries": "the inventory's entry for the hidden terms of one matter of user",
     "chunks": "part of the prompt of session",
     "chunk_refs": "the reference to the prompt of session",
     "erasure": "the erasure of a deleted prompt of user",
@@ -50,7 +50,7 @@ class Loss(NamedTuple):
     id: str
 
     def __str__(self) -> str:
-        name = self.id.partition(" ")[0] if self.kind in ("scopes", "erasure") else self.id
+        name = self.id.partition(" ")[0] if self.kind in ("scopes", "scope_entries", "erasure") else self.id
         return f"{_NOUNS.get(self.kind) or self.kind.removesuffix('s')} {name}"
 
     def error(self) -> Damaged:

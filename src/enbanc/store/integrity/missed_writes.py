@@ -10,7 +10,6 @@ from typing import NamedTuple
 from enbanc.store.database import Database, Reader, Statement
 from enbanc.store.integrity.inventory import Loss, ranges, same
 from enbanc.store.migrations.chunks import IS_REF
-from enbanc.store.migrations.inventory import REFERENCE
 from enbanc.store.tables.scopes import lock_of
 
 
@@ -28,10 +27,9 @@ _PART = "r.id > $1 AND r.id <= $2"
 _LEFT = f"""SELECT id FROM tombstones AS r WHERE {_PART} AND coalesce(
             (SELECT 1 FROM sessions WHERE {same("id", "r.id")} LIMIT 1),
             (SELECT 1 FROM files WHERE {same("id", "r.id")} LIMIT 1),
-            (SELECT 1 FROM session_scopes WHERE {same("session_id", "r.id")} LIMIT 1),
             (SELECT 1 FROM chunk_refs WHERE {same("session_id", "r.id")} LIMIT 1),
             (SELECT 1 FROM inventory WHERE {same("id", "r.id")}
-             AND (kind = 'sessions' OR {REFERENCE} OR {IS_REF}) LIMIT 1)) IS NOT NULL"""
+             AND (kind = 'sessions' OR {IS_REF}) LIMIT 1)) IS NOT NULL"""
 KINDS = "deletion", *_WRITES
 
 

@@ -144,7 +144,7 @@ async def merge_from(database: Database, copy: Reader | None, left: Sequence[Los
             *lost_chunks.KINDS,
             "search_words",
             "search_blocks",
-            "session_scopes",
+            "scope_entries",
             "scopes",
             orphans.KIND,
             "database",
@@ -194,7 +194,7 @@ async def owners(address: str | Path, losses: Iterable[Loss]) -> dict[Loss, str]
 
 
 def tables_of(losses: Iterable[Loss]) -> set[str]:
-    kinds = {"inventory" if loss.kind == orphans.KIND else loss.kind for loss in losses}
+    kinds = {"inventory" if loss.kind in (orphans.KIND, "scope_entries") else loss.kind for loss in losses}
     kinds -= {*missed_writes.KINDS, "erasure"}
     return set(_TABLES) if "database" in kinds else kinds | {_BESIDE.get(kind, kind) for kind in kinds}
 
@@ -233,8 +233,8 @@ async def _mend(database: Database, copy: Reader | None, loss: Loss) -> None:
         await _insert(database, copy, kind, name)
     elif kind in lost_chunks.KINDS:
         await lost_chunks.mend(database, copy, loss)
-    elif kind == "session_scopes":
-        await lost_scopes.refer_again(database, name)
+    elif kind == "scope_entries":
+        await lost_scopes.list_again(database, name)
     elif kind == "scopes" and copy is not None:
         await lost_scopes.restore(database, copy, name)
     elif kind == orphans.KIND and copy is not None:

@@ -16,6 +16,7 @@ from enbanc.store.migrations import (
     initial,
     installation,
     inventory,
+    lasting_hides,
     live_firm,
     page_checksums,
     prefix_cache,
@@ -62,6 +63,6 @@ MIGRATIONS: Sequence[Migration] = (
         *live_firm.STEPS,
         *row_checksums.STEPS,
     ),
-    (*page_checksums.STEPS,),
+    (*page_checksums.STEPS, *lasting_hides.STEPS),
     # The next one goes above this line.
 )

@@ -42,6 +42,7 @@ _DIALECT = {
     "checksum_in_7": "sha256",
     "generated": "STORED",
     "for_share": "FOR SHARE",
+    "for_update": "FOR NO KEY UPDATE",
     "rewritten_often": "WITH (fillfactor = 30)",
     "unsplit": "WITH (toast_tuple_target = 8160)",  # A row that fits a page is never kept in pieces.
     "unix_time": "date_part('epoch', clock_timestamp())",

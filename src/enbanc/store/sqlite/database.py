@@ -43,6 +43,7 @@ _DIALECT = {
     "checksum_in_7": "length",
     "generated": "VIRTUAL",
     "for_share": "",
+    "for_update": "",
     "rewritten_often": "WITHOUT ROWID",
     "unsplit": "",
     "unix_time": "((julianday('now') - 2440587.5) * 86400)",

@@ -22,7 +22,6 @@ _ORDER = checked("batches", "content")
 _COLUMNS = f"{_HEAD}, {_ORDER}, progress, had_completed"
 _RESULT = checked("batch_results", "content")
 _OPEN = f"{same('id', '$1')} AND finish_reason IS NULL"
-_IN_MATTER = "SELECT 1 FROM session_scopes AS w WHERE w.user_id = {} AND w.scope = {}"
 _ERASE_IF_DELETED = f"""INSERT INTO erasures SELECT id, 0 FROM tombstones WHERE {same("id", "$1")}
                         ON CONFLICT DO NOTHING"""
 """A restored batch may end again, with a result file that was deleted after the backup."""
@@ -54,9 +53,9 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     tokens: tuple[int, int, int] = (0, 0, 0)
     """Read, cached and written."""
     unsaved_hides: str | None = None
-    """If it failed with Hides that could not be kept: their matter's key, "none", or "" if unknown."""
+    """If it failed with Hides that could not be kept: their scope, or "" if that is unknown."""
     hides: str | None = None
-    """If it asks for Hides: their matter's key, or "none"."""
+    """Unused. Schema 8 wrote it, and `conclude` finds an open result by its exact content."""
     open: bool = False
     """Whether it only says that the line has started."""
     attempt: str = ""
@@ -130,8 +129,6 @@ class BatchLine(NamedTuple):
     result: LineResult
     saved: int = 0
     """How many of its choices exist already. Version 0.4.0 saved them one by one."""
-    relies_on: str = ""
-    """Its matter's key, if an earlier line hid terms there. It starts only while that matter lasts."""
 
     def session(self, choice: int) -> str:
         return self.result.session(self.batch, self.saved + choice)
@@ -145,11 +142,10 @@ class BatchLine(NamedTuple):
         """Finds a row while the line may start. Whoever stops the batch waits for the guarded write."""
         sql = f"""SELECT 1 FROM batches WHERE {_OPEN} AND stop_reason IS NULL
                   AND EXISTS (SELECT 1 FROM file_pieces WHERE {same("id", "$2")})
-                  AND ($4 = '' OR EXISTS ({_IN_MATTER.format("batches.user_id", "$4")}))
                   AND NOT EXISTS (SELECT 1 FROM batch_results WHERE id = $3) {{for_share}}"""
         place = self.result.place
         first = batch_ids.piece(batch_ids.input_file(self.batch), place, 0)
-        arguments = self.batch, first, batch_ids.result(self.batch, place), self.relies_on
+        arguments = self.batch, first, batch_ids.result(self.batch, place)
         return Statement(sql, arguments, guard=True)
 
     @property
@@ -272,10 +268,6 @@ class Batches:
         """Each one's id, owner and roster. It is a cheap hint, which proves nothing of the others."""
         sql = f"SELECT id, owner, roster FROM live WHERE {batch_ids.IN_RANGE}"
         return await self._database.read(sql, *batch_ids.sessions(batch, prefix))
-
-    async def matter_lasts(self, user: str, key: str) -> bool:
-        """Its Hides go with its last session."""
-        return bool(await self._database.read(f"{_IN_MATTER.format('$1', '$2')} LIMIT 1", user, key))
 
     async def deleted_sessions(self, batch: str, prefix: str) -> set[str]:
         sql = f"SELECT id FROM tombstones WHERE {batch_ids.IN_RANGE}"

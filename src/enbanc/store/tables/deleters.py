@@ -7,7 +7,7 @@ import secrets
 
 from enbanc.store.database import Database, same
 from enbanc.store.tables.registry import Registry
-from enbanc.store.tables.scopes import digest
+from enbanc.store.tables.scopes import digest, scopes_in
 
 _DOCUMENT = "recent deletions"
 _DIGITS = 6
@@ -29,12 +29,12 @@ async def note(database: Database, user: str) -> None:
     )
 
 
-async def note_owner(database: Database, session: str) -> tuple[str, str | None] | None:
-    """Returns her, and the key of its matter."""
-    sql = f"SELECT user_id, matter_key FROM sessions WHERE {same('id', '$1')}"
-    for user, matter in await database.read(sql, session):
+async def note_owner(database: Database, session: str) -> tuple[str, list[str]] | None:
+    """Returns her, and its scopes."""
+    sql = f"SELECT user_id, scopes FROM sessions WHERE {same('id', '$1')}"
+    for user, listed in await database.read(sql, session):
         await note(database, user)
-        return user, matter
+        return user, scopes_in(listed)
     return None
 
 

@@ -5,14 +5,14 @@ A file's tombstone lists it in the table `erasures`, where it stays until nothin
 
 import contextlib
 
-from enbanc.domain.session import HOLDER
 from enbanc.store.checksums import flawed
 from enbanc.store.database import Batch, Database, Statement, rechecked, same
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import unlisting
-from enbanc.store.tables import batch_ids, deleters
+from enbanc.store.tables import batch_ids, deleters, names
 from enbanc.store.tables.batches import Batches
 from enbanc.store.tables.files import Files
+from enbanc.store.tables.scopes import Scopes
 from enbanc.store.tables.sessions import Sessions
 from enbanc.store.tables.uptime import MINUTES
 
@@ -54,7 +54,7 @@ class Erasures:
                     await self.erase(file)
 
     async def _expire_results(self, batch: str, failed: bool) -> None:
-        """Its sessions stay in her history, and with them their matters' Hides."""
+        """Its sessions stay in her history."""
         await self._remove("files", [batch_ids.result_file(batch, failed=failed)])
         async for results in self._batches.results(batch):
             own = [batch_ids.result(batch, x.place) for x in results if bool(x.failure) == failed]
@@ -92,12 +92,13 @@ class Erasures:
         """Sessions are found by their ids, since a line that failed may not know of all its own."""
         if (record := await self._batches.get(batch)) is None:
             return
-        await Sessions(self._database).delete_prefills(record.user)  # They may have a line's prompt.
+        sessions, scopes = Sessions(self._database), set[str]()
+        await sessions.delete_prefills(record.user)  # They may have a line's prompt.
         file = batch_ids.result_file(batch, failed=failed)
         async for results in self._batches.results(batch):
             if not (places := {each.place for each in results if bool(each.failure) == failed}):
                 continue
-            for prefix in ("", "resp_", HOLDER):
+            for prefix in "", "resp_":
                 after, end = (
                     prefix + batch_ids.session(batch, at, 999) for at in (min(places) - 1, max(places))
                 )
@@ -105,17 +106,11 @@ class Erasures:
                     if own := await self._still_held(
                         file, [x for x in ids if batch_ids.place_of(x) in places]
                     ):
-                        await self._erase_sessions(record.user, own)
+                        scopes.update(*(await Scopes(self._database).of(own)).values())
+                        await sessions.delete_together(record.user, own)
                     after = ids[-1]
             await self._remove("batch_results", [batch_ids.result(batch, place) for place in places])
-
-    async def _erase_sessions(self, user: str, own: list[str]) -> None:
-        """Drafts take the same holders along as if she deleted each."""
-        sessions = Sessions(self._database)
-        going = [] if own[0].startswith(HOLDER) else await sessions.going_with(*own)
-        await sessions.delete_together(user, [*own, *going])
-        if left := await sessions.left_by(user, *own):
-            await sessions.delete_together(user, left)
+        await names.forget(self._database, record.user, scopes)
 
     async def _still_held(self, file: str, sessions: list[str]) -> list[str]:
         """All but those that were undeleted since the file's deletion, which a restore repeats."""

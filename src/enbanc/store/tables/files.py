@@ -1,5 +1,6 @@
 """Users' files. An input file is held in pieces of lines. A result file holds nothing: see `batches.py`."""
 
+import itertools
 import time
 from collections.abc import AsyncIterator, Sequence
 from typing import Literal, NamedTuple
@@ -124,6 +125,16 @@ class Files:
                                  (SELECT t.id FROM undeletions AS t WHERE {its})) IS NOT NULL"""
         found = await self._database.read(sql, batch=Batch("id TEXT, stem TEXT", rows)) if rows else ()
         return {file for (file,) in found}
+
+    async def deleted_places(self, file: str) -> set[int]:
+        """Those of an input file's lines that were erased with a session."""
+        places, stem = set[int](), file.removeprefix("file-")
+        for table, start in itertools.product(("tombstones", "undeletions"), (stem, f"resp_{stem}")):
+            rows = await self._database.read(
+                f"SELECT id FROM {table} WHERE {batch_ids.IN_RANGE}", start, start + "f" * 33
+            )
+            places.update(batch_ids.place_of(name) for (name,) in rows)
+        return places
 
     async def is_erased(self, file: str, place: int) -> bool:
         sql, first = f"SELECT 1 FROM file_pieces WHERE {same('id', '$1')}", batch_ids.piece(file, place, 0)

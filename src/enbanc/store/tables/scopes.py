@@ -1,12 +1,11 @@
-"""What masking remembers for one user, by scope: a matter, or a family of drafts that has none.
+"""What masking remembers for one user, by scope: one of her matters, or "no matter".
 
-A scope's choices are one row, so they are whole or missing, and each session that refers to the scope is a
-witness to that row and its revision. A scope goes with the last such session. What the choices mean is the
-business of `gateway/masking/choices.py`: here they are only read, and changed in the write of a session.
+A scope's choices are one row, so they are whole or missing. That row is never removed, and only its user's
+requests change it. Its entry in the inventory, and each session that was masked by it, are witnesses to it.
+What the choices mean is the business of `gateway/masking/choices.py`: here they are only read and written.
 """
 
 import hashlib
-import secrets
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -14,14 +13,20 @@ import msgspec
 from msgspec.structs import replace
 
 from enbanc.domain.request import RequestError
-from enbanc.domain.spelling import label_key
+from enbanc.domain.spelling import label_key, term_key
 from enbanc.store.backup.stamps import LINEAGE
 from enbanc.store.checksums import checked, unsound
-from enbanc.store.database import Batch, Database, Statement, same
+from enbanc.store.database import Batch, Database, Reader, Statement, same
 from enbanc.store.errors import Damaged
 
+NO_MATTER = "none"
+"""The scope of the requests that name no matter."""
 NEW = -1
 """As `hidden_at`: the version that the write of this Hide will make."""
+ELSEWHERE = "scopes <> '' AND scopes <> coalesce(matter_key, '')"
+"""SQL for a session that lists a scope other than its matter's. An index has just these."""
+_ERASED = "choices erased/"
+"""Starts the name of a document, by which a restore repeats an erasure."""
 _MOST_DETECTED = 100_000
 """Names and short forms in one read."""
 _MOST_BYTES = 8 << 20
@@ -37,8 +42,8 @@ _LINEAGE = f"""coalesce(
     (SELECT {checked("documents", "content")} FROM documents WHERE {same("name", repr(LINEAGE))} LIMIT 1),
     (SELECT {checked("inventory", "content")} FROM inventory
      WHERE {same("id", repr(LINEAGE))} AND kind = 'documents' LIMIT 1))"""
-_WITNESSED = "(SELECT max(revision) FROM session_scopes AS w WHERE w.user_id = $1 AND w.scope = batch.id)"
-_IN_MATTER = "SELECT 1 FROM sessions AS m WHERE m.user_id = $1 AND m.matter_key = batch.id AND m.matter <> ''"
+_LISTED = f"""(SELECT max(number) FROM inventory AS i
+               WHERE {same("i.id", "$1 || ' ' || batch.id")} AND i.kind = 'scopes')"""
 _JOINED = f"{{batch}} LEFT JOIN scopes AS s ON {same('s.user_id', '$1')} AND {same('s.scope', 'batch.id')}"
 
 
@@ -49,10 +54,7 @@ class Choice(msgspec.Struct, frozen=True, array_like=True):
     hidden_at: int = 0
     """The version that her latest Hide made, or 0 if the term is released."""
     ended: dict[str, int] = {}
-    """The Hides of other scopes that she has taken back here, each as its `hidden_at`.
-
-    Each 0 is for a line of drafts from elsewhere, which masked the term until she released it here.
-    """
+    """The Hides of other scopes that this release overrules, each as its `hidden_at`."""
 
 
 class Scope(NamedTuple):
@@ -82,37 +84,44 @@ class Remembered(NamedTuple):
 
 
 class Change(NamedTuple):
-    """What a new session refers to, and what it does to the first of those scopes."""
+    """The scopes that a request was masked by, and what it does to the first of them."""
 
     revisions: Mapping[str, int | None]
-    """Of its scopes, nearest first. It is written only if they are still these. None stands for any."""
+    """It is written only if they are still these. None stands for any."""
     choices: Sequence[Choice] | None = None
     """All that the first has afterwards. None leaves them as they are."""
     detected: Mapping[str, str] = {}
-    guard: Statement | None = None
-    """For what else it was masked by."""
-    sources: Sequence[str] = ()
-    """The sessions whose words it has."""
+
+    @property
+    def scopes(self) -> list[str]:
+        """Those that its session lists. The usual request lists none, and so takes no lock of its user's."""
+        names = list(self.revisions)
+        return [] if names == [NO_MATTER] and self.choices is None else names
 
 
 _decode = msgspec.msgpack.Decoder(tuple[Choice, ...]).decode
 
 
 def matter_key(label: str) -> str:
-    """Its scope. Labels that differ only in case or spacing name one matter."""
+    """Labels that differ only in case or spacing name one matter."""
     return "\t" + digest(label_key(label))
 
 
-def new_family() -> str:
-    return secrets.token_hex(12)
+def scope_of(label: str) -> str:
+    return matter_key(label) if label.strip() else NO_MATTER
 
 
 def is_matter(scope: str) -> bool:
     return scope.startswith("\t")
 
 
+def scopes_in(listed: str) -> list[str]:
+    """From a session's row. One from before schema 9 also names scopes that are now part of "no matter"."""
+    return [each for each in listed.split(",") if is_matter(each) or each == NO_MATTER]
+
+
 def lock_of(user: str) -> str:
-    """Held by whatever makes or deletes one of her sessions that has a scope."""
+    """Held by whatever changes one of her scopes, or makes or deletes a session that lists one."""
     return f"matters of {user}"
 
 
@@ -121,26 +130,54 @@ def choices_in(content: bytes, revision: int) -> tuple[Choice, ...]:
     return tuple(replace(each, hidden_at=revision) if each.hidden_at == NEW else each for each in found)
 
 
+def by_key(choices: Iterable[Choice]) -> dict[str, Choice]:
+    """Where several are on one term, as when more spellings have come to count as one, Hide wins."""
+    groups: dict[str, list[Choice]] = {}
+    for choice in choices:
+        if key := term_key(choice.spellings[0]):
+            groups.setdefault(key, []).append(choice)
+    found = {}
+    for key, group in groups.items():
+        latest = max(group, key=lambda each: each.hidden_at)
+        alike = (each for each in group if bool(each.hidden_at) == bool(latest.hidden_at))
+        spellings = dict.fromkeys(term for each in alike for term in each.spellings)
+        found[key] = Choice(tuple(spellings), latest.hidden_at, latest.ended)
+    return found
+
+
+def sessions_of(user: str, scope: str) -> str:
+    """SQL for the ids of the sessions that list a scope."""
+    hers = f"SELECT m.id FROM sessions AS m WHERE m.user_id = {user}"
+    return f"""{hers} AND m.matter_key = {scope} AND m.matter <> ''
+               UNION ALL {hers} AND {ELSEWHERE} AND {{position}}(m.scopes, {scope}) > 0"""
+
+
 class Scopes:
     def __init__(self, database: Database) -> None:
         self._database = database
 
     async def of(self, sessions: Collection[str]) -> dict[str, list[str]]:
-        """The scopes of each that exists, nearest first."""
+        """The scopes of each that exists."""
         sql = f"""SELECT s.id, {checked("sessions", "scopes", "s")}
                   FROM {{batch}} CROSS JOIN sessions AS s WHERE {same("s.id", "batch.id")}"""
         rows = await self._database.read(sql, batch=_ids(sessions)) if sessions else ()
-        return {session: scopes.split(",") if scopes else [] for session, scopes in rows}
+        return {session: scopes_in(listed) for session, listed in rows}
+
+    async def with_choices(self, user: str) -> list[str]:
+        """Her scopes that ever had one."""
+        sql = f"SELECT scope FROM scopes WHERE {same('user_id', '$1')} AND revision > 0"
+        return [scope for (scope,) in await self._database.read(sql, user)]
 
     async def read(self, user: str, scopes: Iterable[str], detected_in: Collection[str] = ()) -> Remembered:
         """One moment of them. Raises `Damaged` if a row is missing or old."""
         all_names = f"(SELECT sum(s.names) FROM {_JOINED} WHERE batch.detected)"
         rows = await self._database.read(
             f"""SELECT 0, batch.id, CASE WHEN NOT {unsound("scopes", alias="s")} THEN s.revision END,
-                       s.names, {_WITNESSED}, '', '',
+                       s.names, {_LISTED}, '', '',
                        CASE WHEN sum(length(s.choices)) OVER () <= {_MOST_BYTES} THEN s.choices END
                 FROM {_JOINED}
-                WHERE s.scope IS NOT NULL OR {_WITNESSED} IS NOT NULL OR EXISTS ({_IN_MATTER})
+                WHERE s.scope IS NOT NULL OR {_LISTED} IS NOT NULL
+                OR ({sessions_of("$1", "batch.id")} LIMIT 1) IS NOT NULL
                 UNION ALL SELECT 1, '', {_COUNT}, 0, 0, '', '',
                                  {_LINEAGE}
                 UNION ALL SELECT 2, batch.id, 0, 0, 0, {checked("terms", "term")}, kind, NULL
@@ -153,11 +190,11 @@ class Scopes:
         detected: dict[str, dict[str, str]] = {}
         for scope, term, kind in sorted((row[1], row[5], row[6]) for row in rows if row[0] == 2):
             detected.setdefault(scope, {})[term] = kind
-        found, listed = {}, sum(row[3] or 0 for row in rows if row[0] == 0 and row[1] in detected_in)
-        for _, scope, revision, names, witnessed, _, _, content in (row for row in rows if row[0] == 0):
-            if revision is None or revision < (witnessed or 0):
+        found, all_listed = {}, sum(row[3] or 0 for row in rows if row[0] == 0 and row[1] in detected_in)
+        for _, scope, revision, names, listed, _, _, content in (row for row in rows if row[0] == 0):
+            if revision is None or revision < (listed or 0):
                 raise Damaged(f"choices of user {user} are missing")
-            if content is None or listed > _MOST_DETECTED:
+            if content is None or all_listed > _MOST_DETECTED:
                 raise RequestError("the sessions that this one continues have too many terms", "mask")
             if scope in detected_in and len(detected.get(scope, ())) < names:
                 raise Damaged(f"names that a matter of user {user} remembers are missing")
@@ -165,64 +202,55 @@ class Scopes:
         [(counted, lineage)] = [(row[2], row[7]) for row in rows if row[0] == 1]
         return Remembered(1 + int(digest(lineage), 16) % (2**_ERA_BITS - 1) if lineage else 0, counted, found)
 
-    async def erase_orphans(self) -> None:
-        """Erases what belongs to no session, as a restore can leave it."""
-        for sql in (
-            f"session_scopes WHERE {_no_session('session_id')}",
-            f"inventory WHERE kind = 'refers to ' || name AND {_no_session('inventory.id')}",
-            f"scopes WHERE {unused('scopes.user_id', 'scopes.scope')}",
-            """inventory WHERE kind || '' = 'scopes'
-               AND id NOT IN (SELECT user_id || ' ' || scope FROM scopes)
-               AND id NOT IN (SELECT DISTINCT user_id || ' ' || scope FROM session_scopes)""",
-            f"terms WHERE {unused('terms.user_id', 'terms.matter')}",
-        ):
-            await self._database.write(f"DELETE FROM {sql}")
+    async def change(self, user: str, change: Change, beside: Sequence[Statement] = ()) -> bool:
+        """With no session. False if nothing was written, since it must be drawn up again."""
+        return bool(await self._database.transact(*changing(user, change), *beside, lock=lock_of(user)))
+
+    async def erase(self, user: str, scope: str, seen: int) -> None:
+        """Erases its choices, but for the Hides that came after so many of her changes."""
+        sql = "INSERT INTO documents (name, content) VALUES ($1, {no_bytes}) ON CONFLICT DO NOTHING"
+        note = Statement(sql, (f"{_ERASED}{user} {scope} {seen}",))
+        while True:
+            revision, choices, _ = (await self.read(user, [scope])).scopes.get(scope, Scope())
+            later = [each for each in choices if each.hidden_at > seen]
+            if len(later) == len(choices) or await self.change(
+                user, Change({scope: revision}, later), [note]
+            ):
+                return
 
 
-def _no_session(name: str) -> str:
-    """SQL. One that is lost but still listed may come back, and so keeps its Hides."""
-    return f"""NOT EXISTS (SELECT 1 FROM sessions AS s WHERE s.id = {name})
-               AND NOT EXISTS (SELECT 1 FROM inventory AS i WHERE i.id = {name} AND i.kind = 'sessions')"""
+async def erasures(database: Reader, user: str = "") -> set[tuple[str, str, int]]:
+    """The arguments of each `Scopes.erase` that erased anything, or of one user's."""
+    rows = await database.read("SELECT name FROM documents WHERE name LIKE $1", f"{_ERASED}{user}%")
+    parts = (name.removeprefix(_ERASED).split(" ") for (name,) in rows)
+    return {(owner, scope, int(seen)) for owner, scope, seen in parts if user in ("", owner)}
 
 
-def unused(user: str, scope: str) -> str:
-    """SQL for whether no session refers to the scope."""
-    return f"""NOT EXISTS (SELECT 1 FROM session_scopes AS w WHERE w.user_id = {user} AND w.scope = {scope})
-               AND NOT EXISTS (SELECT 1 FROM sessions AS m
-                               WHERE m.user_id = {user} AND m.matter_key = {scope} AND m.matter <> '')"""
-
-
-def referring(session: str, user: str, scopes: Sequence[str], change: Change | None) -> list[Statement]:
-    """They follow the statement that inserts the session. A scope that was lost is not made anew."""
-    if not scopes:
-        return []
+def changing(user: str, change: Change, saved: str = "", listed: Sequence[str] = ()) -> list[Statement]:
+    """They follow the insert of the `saved` session, and make the scopes that it lists, unless lost."""
+    listed = listed or change.scopes
     begin = f"""INSERT INTO scopes (user_id, scope, revision, names, choices)
-                SELECT $1, id, 0, 0, {{no_bytes}} FROM {{batch}}
-                WHERE {_WITNESSED} IS NULL AND NOT EXISTS ({_IN_MATTER} AND m.id <> $2)
+                SELECT $1, batch.id, 0, 0, {{no_bytes}} FROM {_JOINED}
+                WHERE s.scope IS NULL AND {_LISTED} IS NULL
+                AND (SELECT 1 FROM ({sessions_of("$1", "batch.id")}) AS w WHERE w.id <> $2 LIMIT 1) IS NULL
                 ON CONFLICT DO NOTHING"""
-    witness = f"""INSERT INTO session_scopes SELECT $2, batch.id, $1, coalesce(s.revision, 0)
-                  FROM {_JOINED} WHERE TRUE ON CONFLICT DO NOTHING"""
-    return [
-        Statement(begin, (user, session), _ids(scopes)),
-        *(_changing(user, scopes[0], change) if change else ()),
-        Statement(witness, (user, session), _ids(scopes)),
-    ]
-
-
-def _changing(user: str, scope: str, change: Change) -> list[Statement]:
-    unchanged = f"""SELECT 1 WHERE NOT EXISTS
-                    (SELECT 1 FROM {_JOINED} WHERE s.scope IS NULL OR s.revision <> batch.revision)"""
+    unchanged = f"""SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {_JOINED}
+                    WHERE coalesce(s.revision, -1 - {_LISTED}, 0) <> batch.revision)"""
+    statements = [Statement(begin, (user, saved), _ids(listed))] if listed else []
     known = [each for each in change.revisions.items() if each[1] is not None]
-    statements = [Statement(unchanged, (user,), Batch("id TEXT, revision BIGINT", known), True)] * bool(known)
-    statements += [change.guard] if change.guard else []
-    own = f"{same('user_id', '$1')} AND {same('scope', '$2')}"
+    if len(known) == 1:  # Nearly every request has this guard, and a statement with no batch is planned once.
+        only = "(SELECT CAST($2 AS TEXT) AS id, CAST($3 AS BIGINT) AS revision) AS batch"
+        statements.append(Statement(unchanged.replace("{batch}", only), (user, *known[0]), guard=True))
+    elif known:
+        statements.append(Statement(unchanged, (user,), Batch("id TEXT, revision BIGINT", known), guard=True))
+    scope, own = next(iter(change.revisions)), f"{same('user_id', '$1')} AND {same('scope', '$2')}"
     if change.choices is not None:
-        save = f"UPDATE scopes SET revision = {_COUNT} + 1, choices = $3 WHERE {own}"
+        save = f"UPDATE scopes SET revision = {_COUNT} + 1, choices = $3 WHERE {own} RETURNING 1"
         count = f"""INSERT INTO choice_versions (user_id, version) VALUES ($1, {_COUNT})
                     ON CONFLICT (user_id)
                     DO UPDATE SET version = excluded.version WHERE choice_versions.user_id = $1"""
         content = msgspec.msgpack.encode(change.choices)
-        statements += [Statement(save, (user, scope, content)), Statement(count, (user,))]
+        statements += [Statement(save, (user, scope, content), guard=True), Statement(count, (user,))]
     if change.detected:
         held = f"(SELECT count(*) FROM terms WHERE {same('user_id', '$1')} AND {same('matter', '$2')})"
         add = """INSERT INTO terms (user_id, matter, id, term, kind)

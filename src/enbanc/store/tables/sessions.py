@@ -11,8 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from enbanc.domain.session import HOLDER, PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
-from enbanc.domain.settings import Settings
+from enbanc.domain.session import PREFILL, Detail, FinishReason, NewSession, Session, Span, Transcript
 from enbanc.store.checksums import checked, flawed, unsound
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Row, Statement, Value
 from enbanc.store.errors import Damaged, KeyRevoked, NoSuchSession, RosterRetired, StoreError
@@ -81,10 +80,6 @@ class Progress(NamedTuple):
     owner: str | None
 
 
-_NAMES_ONLY = "_names"
-"""Ends the id of a holder that has no Hide. It keeps a prefill's detected names for the prefill's hour."""
-_HELD_FOR = "held-for-"
-"""With a session's id, an empty scope. A holder with no matter has one for each source of its request."""
 _ALWAYS, _PLAIN = Conditions(), Ticket()
 
 
@@ -122,7 +117,7 @@ class Sessions:
         session_id, now = session_id or new_id(), time.time()
         once = None if idempotency_key is None else _digest(new.user, idempotency_key)
         key = terms.matter_key(new.matter) if new.matter else None
-        scopes = (_held_scopes if session_id.startswith(HOLDER) else scopes_of)(new, conditions.change)
+        change = _change_of(new, conditions.change)
         checked = session_id, once, conditions.deletions, conditions.key_id, now, new.roster
         roster = f"{same('id', '$6')} AND retired_at IS NULL" + f" AND id IN ({CURRENT})" * conditions.current
         everyone = {session_id: new} | {each.id: each.new for each in siblings}
@@ -130,9 +125,9 @@ class Sessions:
         insert = Statement(
             f"""INSERT INTO sessions
                 (id, once, created_at, roster, user_id, request, matter, matter_key, owner, scopes, minute,
-                 tier, warm, unread, tag, prompt_tokens, packs, accepting_ms, masking_ms, finish_reason)
+                 tier, warm, unread, tag, prompt_tokens, packs, accepting_ms, masking_ms)
                 SELECT $1, $2, $5, id, $7, $8, $9, $10, $11, $12, ({MINUTES}),
-                       $13, $14, $15, $16, $17, $18, $19, $20, $21
+                       $13, $14, $15, $16, $17, $18, $19, $20
                 FROM rosters WHERE {roster} AND {_UNBARRED} AND {_KEY_VALID} {{for_share}}
                 ON CONFLICT DO NOTHING RETURNING 1""",
             (
@@ -142,23 +137,20 @@ class Sessions:
                 new.matter,
                 key,
                 owner,
-                ",".join(scopes),
+                ",".join(change.scopes),
                 *ticket,
                 len(new.prompt),
                 record.packs,
                 *(preparation or (None, None)),
-                "stop" if session_id.startswith(HOLDER) else None,
             ),
             guard=True,
         )
-        changes = terms.referring(session_id, new.user, scopes, conditions.change)
-        changes += _joining(session_id, siblings, records, scoped=bool(scopes))
-        if session_id.startswith(PREFILL) and not session_id.startswith(HOLDER):
-            changes += _holding(session_id, new, conditions.change)
+        changes = terms.changing(new.user, change, session_id) + _joining(session_id, siblings, records)
         if conditions.masked_firms is not None and not new.masking:
             changes.append(no_new_rule(new.user, conditions.masked_firms))  # once it holds the key's row
         guards = [conditions.guard] if conditions.guard else []
-        lock = lock_for(session_id, new.user, scopes, once, any(map(recipes.is_long, everyone.values())))
+        long = any(map(recipes.is_long, everyone.values()))
+        lock = lock_for(session_id, new.user, change.scopes, once, long)
         if await self._database.transact(*guards, insert, *chunking, *changes, *beside, lock=lock):
             return Session(**msgspec.structs.asdict(new), id=session_id, created_at=now, owner=owner), True
         earlier = f"{_SESSIONS} WHERE {same('s.id', '$1')} OR {same('s.once', '$2')}"
@@ -185,7 +177,7 @@ class Sessions:
     ) -> None:
         """Ends a `create` with no idempotency key for good, whether it has landed or is yet to."""
         long = any(map(recipes.is_long, (new, *(each.new for each in siblings))))
-        now, lock = time.time(), lock_for(session, new.user, scopes_of(new, change), None, long)
+        now, lock = time.time(), lock_for(session, new.user, _change_of(new, change).scopes, None, long)
         burying = _burying([session, *(each.id for each in siblings)])
         sql = f"""INSERT INTO tombstones (id, number, deleted_at)
                  SELECT $1, 0, $2
@@ -329,69 +321,17 @@ class Sessions:
         )
 
     async def delete_prefills_older(self, minute: int, *, limit: int = 200) -> int:
-        """`delete_older` for prefills, and for the holders of only their names."""
-        brief = f"{is_prefill('id')} AND ({_has_text('id')} OR id LIKE '%{_NAMES_ONLY}')"
-        where = f"{brief} AND {_EXPIRED} LIMIT $2"
-        return await self._erase(where, minute, limit, expired=True)
+        """`delete_older` for prefills."""
+        return await self._erase(f"{is_prefill('id')} AND {_EXPIRED} LIMIT $2", minute, limit, expired=True)
 
     async def delete_prefills(self, user: str) -> None:
-        await self._erase(f"{_has_text('id')} AND user_id || '' = $1", user)
+        await self._erase(_HER_PREFILLS, user)
 
-    async def going_with(self, *sessions: str) -> list[str]:
-        """The unlisted sessions that their user deletes with a prefill, or with some drafts.
-
-        A prefill takes its own holder. A draft takes all her prefills, which may have its prompt, and its
-        matter's earlier holders. Their Hides then last as long as any other draft of that matter.
-        A holder with no matter goes with the last of its prefill's sources.
-        """
-        if sessions[0].startswith(PREFILL):
-            goes = f"replace(p.id, '{_NAMES_ONLY}', '') = '{HOLDER}' || substr(s.id, {len(PREFILL) + 1})"
-        else:
-            due = f"p.number + 0 < s.number OR p.id LIKE '%{_NAMES_ONLY}'"
-            goes = f"{_has_text('p.id')} OR p.matter_key || '' = s.matter_key AND ({due})"
-            goes += f" OR (SELECT min(o.id) = s.id AND max(o.id) = s.id FROM {_sources('p.id')})"
-        rows = await self._database.read(
-            f"""SELECT DISTINCT p.id
-                FROM (SELECT s.user_id, s.matter_key, max(s.number) AS number, max(s.id) AS id
-                      FROM {{batch}} CROSS JOIN sessions AS s WHERE {same("s.id", "batch.id")}
-                      GROUP BY s.user_id, s.matter_key) AS s CROSS JOIN sessions AS p
-                WHERE {is_prefill("p.id")} AND p.user_id || '' = s.user_id AND ({goes})""",
-            batch=_ids(sessions),
-        )
-        return [unlisted for (unlisted,) in rows]
-
-    async def late_prefills(self, user: str, matter_key: str | None) -> list[str]:
-        """Those that landed while a draft was being deleted, and the holders of only their names."""
-        sql = f"""SELECT id FROM sessions WHERE {is_prefill("id")} AND user_id || '' = $1
-                  AND ({_has_text("id")} OR matter_key || '' = $2 AND id LIKE '%{_NAMES_ONLY}')"""
-        return [name for (name,) in await self._database.read(sql, user, matter_key)]
-
-    async def left_by(self, user: str, *sessions: str) -> list[str]:
-        """The holders that were kept for deleted sessions, and whose other sources have gone meanwhile."""
-        rows = await self._database.read(
-            f"""SELECT DISTINCT p.session_id FROM {{batch}} CROSS JOIN session_scopes AS p
-                WHERE {same("p.user_id", "$1")} AND {same("p.scope", "batch.id")}
-                AND NOT EXISTS (SELECT 1 FROM {_sources("p.session_id")})""",
-            user,
-            batch=_ids([_HELD_FOR + each for each in sessions]),
-        )
-        return [name for (name,) in rows]
-
-    async def delete_stranded(self, *, limit: int = 200) -> int:
-        """Erases holders that a fault kept from going with their last source, and says how many.
-
-        All the sources have tombstones, and one is a draft that somebody chose to delete.
-        """
-        source = f"substr(w.scope, {len(_HELD_FOR) + 1})"
-        held_for = f"""SELECT 1 FROM session_scopes AS w WHERE {same("w.session_id", "sessions.id")}
-                       AND substr(w.scope, 1, {len(_HELD_FOR)}) = '{_HELD_FOR}'"""
-        return await self._erase(
-            f"""{is_prefill("id")} AND EXISTS ({held_for} AND NOT {is_prefill(source)}
-                    AND NOT EXISTS (SELECT 1 FROM expiries AS e WHERE {same("e.id", source)}))
-                AND NOT EXISTS ({held_for}
-                    AND NOT EXISTS (SELECT 1 FROM tombstones AS t WHERE {same("t.id", source)})) LIMIT $1""",
-            limit,
-        )
+    async def prefills(self, user: str) -> list[str]:
+        return [
+            name
+            for (name,) in await self._database.read(f"SELECT id FROM sessions WHERE {_HER_PREFILLS}", user)
+        ]
 
     async def _erase(self, where: str, *arguments: Value, expired: bool = False) -> int:
         found = await self._database.read(
@@ -503,19 +443,7 @@ def is_prefill(column: str) -> str:
     return f"({column} BETWEEN '{PREFILL}' AND '{PREFILL}z' AND {starts})"
 
 
-def _has_text(column: str) -> str:
-    """SQL for a prefill that is no holder."""
-    return f"({is_prefill(column)} AND substr({column}, 1, {len(HOLDER)}) <> '{HOLDER}')"
-
-
-def holder(user: str, roster: str, matter: str) -> NewSession:
-    """What is saved under an id that starts with `HOLDER`."""
-    return NewSession(user=user, roster=roster, prompt=[0], settings=Settings(seed=0), matter=matter)
-
-
-def _joining(
-    first: str, siblings: Sequence[Sibling], records: Sequence[chunks.Record], *, scoped: bool
-) -> list[Statement]:
+def _joining(first: str, siblings: Sequence[Sibling], records: Sequence[chunks.Record]) -> list[Statement]:
     """Saves a request's further sessions, in order. They take what they share from the first's rows."""
     if not siblings:
         return []
@@ -532,55 +460,20 @@ def _joining(
     insert = f"""INSERT INTO sessions ({own}, {shared}) SELECT {own}, {shared}
                  FROM {{batch}} CROSS JOIN (SELECT {shared} FROM sessions WHERE {same("id", "$1")}) AS eldest
                  WHERE NOT EXISTS (SELECT 1 FROM tombstones AS t WHERE t.id = batch.id) ORDER BY place"""
-    witness = f"""INSERT INTO session_scopes (session_id, scope, user_id, revision)
-                  SELECT s.id, w.scope, w.user_id, w.revision
-                  FROM {{batch}} CROSS JOIN sessions AS s CROSS JOIN session_scopes AS w
-                  WHERE {same("s.id", "batch.id")} AND {same("w.session_id", "$1")}"""
-    witnessing = Statement(witness, (first,), _ids([each.id for each in siblings]))
-    return [Statement(insert, (first,), rows), *[witnessing] * scoped]
-
-
-def _sources(name: str) -> str:
-    """SQL for the sessions `o` that this holder is kept for."""
-    return f"""session_scopes AS w CROSS JOIN sessions AS o WHERE {same("w.session_id", name)}
-               AND {same("o.id", f"substr(w.scope, {len(_HELD_FOR) + 1})")}"""
-
-
-def _held_scopes(new: NewSession, change: terms.Change | None) -> list[str]:
-    """Of a holder. With no matter it keeps no matter alive, and notes the sources that it is kept for."""
-    if new.matter or not change:
-        return scopes_of(new, None)
-    families = [each for each in change.revisions if not terms.is_matter(each)]
-    return [*families, *(_HELD_FOR + each for each in change.sources)]
-
-
-def _holding(prefill: str, new: NewSession, change: terms.Change | None) -> list[Statement]:
-    """A prefill is erased unasked, so a holder keeps the Hides that it makes for a matter or its sources."""
-    hides = change and any(each.hidden_at == terms.NEW for each in change.choices or ())
-    if not (change and (new.matter or change.sources) and (hides or change.detected)):
-        return []
-    scopes = _held_scopes(new, change)
-    name = HOLDER + prefill.removeprefix(PREFILL) + _NAMES_ONLY * (not hides)
-    same_in_both = "created_at, minute, roster, user_id, matter"
-    sql = f"""INSERT INTO sessions (id, request, scopes, finish_reason, matter_key, {same_in_both})
-              SELECT $2, $3, $4, 'stop', matter_key, {same_in_both}
-              FROM sessions WHERE {same("id", "$1")}"""
-    content = msgspec.msgpack.encode(holder(new.user, new.roster, new.matter))
-    saving = Statement(sql, (prefill, name, content, ",".join(scopes)))
-    return [saving, *terms.referring(name, new.user, scopes, None)]
+    return [Statement(insert, (first,), rows)]
 
 
 def new_id() -> str:
     return secrets.token_hex(12)
 
 
-def scopes_of(new: NewSession, change: terms.Change | None) -> list[str]:
-    """A session that is not masked still keeps its matter's."""
-    return list(change.revisions) if change else [terms.matter_key(new.matter)] if new.matter else []
+def _change_of(new: NewSession, change: terms.Change | None) -> terms.Change:
+    """A session that was masked by nothing still lists its matter."""
+    return change or terms.Change({terms.scope_of(new.matter): None})
 
 
 def lock_for(session: str, user: str, scopes: Sequence[str], once: bytes | None, packs: int | None) -> str:
-    """Keeps a session's deletion apart from any write that would make it, or keep its scopes or chunks."""
+    """Keeps a session's deletion apart from any write that would make it, or keep its names or chunks."""
     return terms.lock_of(user) if scopes or packs else once.hex() if once else session
 
 
@@ -592,6 +485,7 @@ def _burying(sessions: Sequence[str]) -> list[Statement]:
     return [Statement(sql, (time.time(),), _ids(sessions))]
 
 
+_HER_PREFILLS = f"{is_prefill('id')} AND user_id || '' = $1"
 _EXPIRING = """INSERT INTO expiries SELECT id FROM sessions WHERE id IN (SELECT id FROM {batch})
                ON CONFLICT DO NOTHING"""
 _UNBARRED = """(NOT EXISTS (SELECT 1 FROM tombstones WHERE id = $1) AND (CAST($3 AS BIGINT) IS NULL

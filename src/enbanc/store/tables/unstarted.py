@@ -4,37 +4,43 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from enbanc.store.database import EVEN_IF_LATE, Batch, Database, Statement, rechecked, same
+from enbanc.store.tables.scopes import NO_MATTER
 
 _REACHED = f"""SELECT s.id FROM live CROSS JOIN sessions AS s
                WHERE live.user_id = $1 AND live.count = 0 AND {same("s.id", "live.id")}
                AND ($2 AND s.matter = '' OR s.id IN (SELECT id FROM {{batch}} WHERE kind = 'source')
-                    OR replace(s.scopes, $3, '') <> s.scopes
-                    OR EXISTS (SELECT 1 FROM session_scopes AS w WHERE {same("w.session_id", "s.id")}
-                               AND w.scope || '' IN (SELECT id FROM {{batch}} WHERE kind = 'origin')))
+                    OR {{position}}(s.scopes, $3) > 0)
                AND s.id NOT IN (SELECT id FROM {{batch}} WHERE kind = 'known')"""
 
 
 class Reach(NamedTuple):
-    """The sessions that a Hide binds: those of its scope and of these origins, and its sources.
+    """The sessions that a Hide binds, which are those that heed its scope, and its request's sources.
 
-    Nothing need link drafts with no matter, so if there are sources, any of those may be of their line.
+    Nothing need link drafts with no matter, so if there are sources, any of those may have their words.
     """
 
     user: str
     scope: str
-    origins: Collection[str]
     sources: Collection[str]
 
     def beyond(self, known: Collection[str]) -> Statement:
         """Finds those that wait, apart from the `known`."""
-        kinds = {"origin": self.origins, "source": self.sources, "known": known}
+        kinds = {"source": self.sources, "known": known}
         batch = Batch("id TEXT, kind TEXT", [(name, kind) for kind in kinds for name in kinds[kind]])
-        return Statement(_REACHED, (self.user, bool(self.sources), self.scope), batch)
+        return Statement(
+            _REACHED, (self.user, bool(self.sources) or self.scope == NO_MATTER, self.scope), batch
+        )
 
-    def only(self, known: Collection[str]) -> Statement:
-        """A guard that no other waits."""
+    def only(self, known: Collection[str]) -> list[Statement]:
+        """A guard that no other waits.
+
+        A write with no matter takes no lock of its user's, but holds its key's row. So this first waits for
+        those that are under way, and the later ones wait for this.
+        """
+        keys = "SELECT 1 FROM keys WHERE user_id = $1 ORDER BY id {for_update}"
         others = self.beyond(known)
-        return others._replace(sql=f"SELECT 1 WHERE NOT EXISTS ({others.sql})", guard=True)
+        guard = others._replace(sql=f"SELECT 1 WHERE NOT EXISTS ({others.sql})", guard=True)
+        return [*[Statement(keys, (self.user,))] * (self.scope == NO_MATTER), guard]
 
 
 class Unstarted:

@@ -1,6 +1,5 @@
 // The form for a new clause, for the next one of a contract, and for editing and continuing an earlier one.
 
-import { discardQuestion } from "./deleting.js";
 import { byId, counted, element, number, say, whileBusy } from "./dom.js";
 import { EXAMPLES } from "./examples.js";
 import { beingRead, collect, readFile } from "./files.js";
@@ -71,6 +70,7 @@ export class Composer {
     this.#prefill = new Prefill(api);
     this.#masking = new Masking(api, () => this.hasText && this.#text, () => this.#reviewPrefill());
     byId("approve").onclick = () => whileBusy(byId("approve"), () => this.#approve());
+    byId("erase-choices").onclick = () => whileBusy(byId("erase-choices"), () => this.#masking.erase(this.#request.matter, this.#problem));
     byId("unfold").onclick = () => this.#focus("precedent");
     byId("close-contract").onclick = () => this.#replace({ precedent: "" }, "", "Take the contract out of the form?");
     offerPublished(api, (precedent) => this.#replace({ precedent }));
@@ -89,7 +89,7 @@ export class Composer {
       if (starts || event.target.matches("input, select")) event.preventDefault();
       if (starts) this.#form.requestSubmit();
     };
-    byId("discard").onclick = () => whileBusy(byId("discard"), () => this.#discard());
+    byId("discard").onclick = () => this.#discard();
   }
 
   /** Show the form, with the clause of the session `earlier` if there is one, and any unsent changes. */
@@ -102,7 +102,7 @@ export class Composer {
       const clause = opening + earlier.text;
       const texts = {
         edit: { precedent: [precedent, instruction].filter(Boolean).join("\n\n"), opening: clause },
-        next: { precedent, mode: instruction ? "instruct" : "new", masked: Boolean(earlier.masking) },
+        next: { precedent, mode: instruction ? "instruct" : "new" },
         revise: { precedent: earlier.wholeClause ?? clause },
       };
       this.#fill({ ...inherited(earlier), think: !hadThinkingOff(earlier), ...texts[view] });
@@ -250,13 +250,10 @@ export class Composer {
     byId("folded-words").textContent = counted(countWords(text), "word");
   }
 
-  async #discard() {
-    const [signal, { hides }] = [this.#signal, this.#prefill];
-    const question = hides.length && (await discardQuestion(this.#api, hides));
-    if (signal.aborted || (question && !confirm(question))) return;
+  #discard() {
     drop(this.#slot);
     this.#prefill.discard();
-    this.open(this.#view, this.#earlier, signal);
+    this.open(this.#view, this.#earlier, this.#signal);
   }
 
   /** What an approval depends on, beside the contract. */

@@ -180,7 +180,7 @@ export class Draft {
     if (!signal.aborted) location.hash = `#/${view}/${session.id}`;
   }
 
-  /** The new sessions are siblings: their opening has the same origin as this one's. */
+  /** The new sessions are siblings: they have this one's parent. */
   async #reseed(session, count, parent = session.parent) {
     const { id, prompt, clause_start, messages, chat_template_kwargs, masking } = session;
     const text = messages.length ? { messages, chat_template_kwargs } : { prompt, clause_start };
@@ -188,10 +188,10 @@ export class Draft {
     const body = { ...inherited(session), ...text, parent, mask: masking ? true : undefined };
     const [signal, read] = [this.#signal, this.#read];
     try {
-      body.mask_like = id; // Nothing else links it to what she hid in this one's continuations.
+      body.mask_like = id; // It keeps this one's placeholders.
       // Its parent may not share this one's releases. With no `seen`, they take back no Hide.
-      if (masking && !session.matter) body.mask = masking.terms;
-      // The Hide that withdrew it may be another line's or matter's, which does not bind a sibling.
+      if (masking && !session.matter) body.mask = { release: masking.terms.release };
+      // The Hide that withdrew it may be another matter's, which does not bind a sibling.
       const withdrawn = session.error?.includes(HIDDEN_SINCE);
       if (withdrawn) body.mask ??= true;
       const now = body.mask && (await preview(this.#api, body));
@@ -245,7 +245,7 @@ export class Draft {
 
   async #delete(session) {
     const [{ id }, signal] = [session, this.#signal];
-    const question = await deletionQuestion(this.#api, session);
+    const question = deletionQuestion(session);
     if (signal.aborted || !confirm(question)) return;
     this.#deleting = signal;
     abortStarts();

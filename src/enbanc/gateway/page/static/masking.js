@@ -1,6 +1,7 @@
 // What the firms will get: the gateway's placeholders for the text in the form, and her changes to them.
 
-import { ALWAYS, persist } from "./api.js";
+import { ALWAYS, newKey, persist } from "./api.js";
+import { erasureQuestion } from "./deleting.js";
 import { byId, counted, element, percent, say } from "./dom.js";
 import { showText } from "./longtext.js";
 import { explain, retrying } from "./refusals.js";
@@ -10,6 +11,8 @@ const TYPING_MS = 400;
 /** Characters. A notice about fewer would only move the terms from under her pointer. */
 const MOMENTS_WORK = 5000;
 const FINDING = "Finding names, addresses and amounts";
+const NO_CHOICES = "No choice is kept for this matter.";
+const ERASED = "Those choices are erased.";
 
 export const outgoing = ({ prompt, messages = [] }) => messages.map(({ content }) => content).join("\n\n") || prompt;
 
@@ -24,7 +27,7 @@ export const preview = (api, body, signal = ALWAYS, onProgress = () => {}) =>
 async function spellings(api, term, terms, signal) {
   const found = [];
   for (const other of terms) {
-    const body = { prompt: term, mask: { hide: [other], release: [term] } };
+    const body = { prompt: term, matter: newKey(), mask: { hide: [other], release: [term] } }; // a matter with no Hides
     const masking = await persist(() => preview(api, body, signal), signal);
     if (!masking.terms.release.length) found.push(other);
   }
@@ -126,12 +129,26 @@ export class Masking {
     if (term) this.#choose(term, "hide");
   }
 
-  /** Go on hiding the terms of a parent that has been deleted, but for those that she has just released. */
+  /** Go on hiding the terms of a deleted parent, which may be another matter's, but for those that she has just released. */
   keepHidden(terms) {
     const { hide, release, seen } = this.#choices;
     const kept = without(terms, [...hide, ...release]);
     this.#fields.terms.value = JSON.stringify({ hide: [...hide, ...kept], release, seen });
     this.refresh();
+  }
+
+  /** Erase the choices that the gateway keeps for `matter`. A Hide that comes after her question stays. */
+  async erase(matter, problem) {
+    try {
+      const chosen = await this.#api.read(`v1/choices?${new URLSearchParams({ matter })}`);
+      if (!chosen.hide.length && !chosen.release.length) return say(problem, NO_CHOICES, "plain");
+      if (!confirm(erasureQuestion(matter, chosen))) return;
+      await this.#api.read(`v1/choices?${new URLSearchParams({ matter, seen: chosen.version })}`, { method: "DELETE" });
+      this.renew();
+      say(problem, ERASED, "good");
+    } catch (error) {
+      say(problem, explain(error));
+    }
   }
 
   refresh() {

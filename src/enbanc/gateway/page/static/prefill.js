@@ -25,7 +25,7 @@ const slotOf = (form) => `approved-${form}`;
 
 /**
  * The tab keeps each form's approvals, as it keeps the form: the `ids` of their sessions, the `note` that stays true
- * whatever comes next, the `hides` that they saved in matters, and the `run` that is in force, with its `contract`,
+ * whatever comes next, and the `run` that is in force, with its `contract`,
  * what was `hidden` then, the `matter`, her own `words`, and its `id`.
  */
 export class Prefill {
@@ -68,11 +68,6 @@ export class Prefill {
     this.#resume();
   }
 
-  /** Each `matter` in which an approval of this form saved `hidden` terms. Erasing the approval may end them. */
-  get hides() {
-    return this.#kept.hides ?? [];
-  }
-
   #erase() {
     for (const id of this.#kept.ids) this.#delete(id);
     for (const [key, request] of this.#awaited) noteAsked(key, { ...request, end: "delete" });
@@ -82,7 +77,7 @@ export class Prefill {
   review(contract, outgoing, { hidden, matter, words }) {
     this.#offered = contract.length >= WORTHWHILE && Boolean(outgoing);
     this.#opening &&= !outgoing;
-    if (!contract && !this.hides.length) {
+    if (!contract) {
       if (!wasApproved(this.#form)) return this.discard();
       this.#erase();
       return this.#update(this.#form, { ids: [], run: null, note: [CHANGED, "wait"] });
@@ -103,11 +98,10 @@ export class Prefill {
   async start(body, contract, { hidden, matter, words }) {
     if (this.#kept.run) return;
     const [form, run] = [this.#form, { contract, hidden, matter, words }];
-    const hides = matter && hidden.length ? [...this.hides, { matter, hidden }] : this.hides;
     const key = newKey();
     noteAsked(key, { form, time: Date.now() });
     this.#underWay.add(key);
-    keep(slotOf(form), { ...this.#kept, hides, run, note: [UNANSWERED] });
+    keep(slotOf(form), { ...this.#kept, run, note: [UNANSWERED] });
     this.#resume();
     try {
       const asking = this.#api.read("v1/prefills?prompt=0", { method: "POST", body, headers: { "Idempotency-Key": key } });
