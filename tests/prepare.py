@@ -28,12 +28,13 @@ def prepare_kernels() -> None:
 
 
 def prepare_releases() -> None:
+    from tests.firms.stories import LAST_RELEASE
     from tests.simulation.test_fuzz import BOUNDS_CHECKED
     from tests.upgrade.releases import unpack
     from tests.upgrade.test_stores import RELEASES
 
-    with ThreadPoolExecutor(len(RELEASES)) as pool:
-        releases = pool.map(unpack, RELEASES)
+    with ThreadPoolExecutor(len(RELEASES) + 1) as pool:
+        releases = pool.map(unpack, {*RELEASES, LAST_RELEASE})
         subprocess.check_call([sys.executable, "-m", "enbanc", "compile"], env=os.environ | BOUNDS_CHECKED)
         list(releases)
 
