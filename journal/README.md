@@ -170,6 +170,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [measuring](measuring.md) | A TCP relay emulates the links, and what counts as a session's speed | Yes; the relay now has several processes |
 | [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes; the coarse model is only in history |
 | [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
+| [test-queue](test-queue.md) | Tests run from one queue and reserve their cores, and how `--changed` chooses | Yes |
 | [hollow-lab](hollow-lab.md) | Many servers share a process, and coordinators invent tokens, to show one part at full size | Yes |
 
 ### The first scheduler
