@@ -21,9 +21,11 @@ pytestmark = pytest.mark.heavy
 
 TEXT = "the elk, the kite, the heron, the wren and the owl cost $900"
 WORDS = {"elk", "kite", "heron", "wren", "owl", "$900"}
+COPIED = {"4306bb9": {"elk", "kite", "heron"}, "e57d2b1": {"elk", "heron"}, "15a38c7f": set()}
+"""The Hides that each release copied from Sale into its continuation. They cannot be told from its own."""
 
 
-@pytest.mark.parametrize("release", ["4306bb9", "e57d2b1", "15a38c7f"])
+@pytest.mark.parametrize("release", COPIED)
 def test_her_choices_hold_after_an_upgrade(tmp_path: Path, release: str) -> None:
     (home := tmp_path / "cluster").mkdir()
     old, store = unpack(release), home / "nodes/store/store.db"
@@ -57,9 +59,7 @@ def test_her_choices_hold_after_an_upgrade(tmp_path: Path, release: str) -> None
         before = [clear(**place) for place in places]
         assert before[:2] == [{"kite", "wren", "owl", "$900"}, {"elk", "kite", "heron", "wren", "$900"}]
         # Each Hide with no matter now binds every draft that has none.
-        after = [before[0], *(each - {"owl", "wren"} for each in before[1:])]
-        if release != "15a38c7f":  # `child` has copies of Sale's Hides, which cannot be told from its own.
-            after[1:] = (each - {"elk", "kite", "heron"} for each in after[1:])
+        after = [before[0], *(each - {"owl", "wren"} - COPIED[release] for each in before[1:])]
         enbanc("store", "backup", tmp_path / "backup", "--store", store, env=old)
         for restored in False, True:
             cluster.stop()

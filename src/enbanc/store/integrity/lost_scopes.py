@@ -28,8 +28,10 @@ _LOST = f"""
                            WHERE {same("user_id", "s.user_id")} AND {same("matter", "s.scope")}
                            AND NOT {unsound("terms")})
            LIMIT 1) IS NULL"""
-_UNLISTED = f"""scopes AS s WHERE NOT {unsound("scopes", alias="s")} AND (SELECT 1 FROM inventory AS i
-                WHERE {same("i.id", "s.user_id || ' ' || s.scope")} AND i.kind = 'scopes' LIMIT 1) IS NULL"""
+_ITS_ENTRY = f"""SELECT 1 FROM inventory AS i
+                 WHERE {same("i.id", "s.user_id || ' ' || s.scope")} AND i.kind = 'scopes' LIMIT 1"""
+_UNLISTED = f"scopes AS s WHERE CASE WHEN ({_ITS_ENTRY}) IS NULL THEN NOT {unsound('scopes', alias='s')} END"
+"""It reads no listed row's choices, since one that cannot be read would end the whole check."""
 
 
 async def losses(database: Reader) -> AsyncIterator[list[Loss]]:
