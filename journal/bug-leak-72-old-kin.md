@@ -1,6 +1,6 @@
 # LEAK-72: Hides missed their kin in drafts that 0.4.0 saved
 
-**Found by** a model that attacked LEAK-61's fix across an upgrade. **Partly fixed.**
+**Found by** a model that attacked LEAK-61's fix across an upgrade. **Partly fixed** here, and [wholly later](lasting-hides.md#the-upgrade).
 
 **How it showed.** With no matter, a Hide that 0.4.0 had saved in a continuation did not bind another continuation of the first draft. And a new Hide stopped binding its old kin once she deleted their first draft. 0.4.0 bound neither.
 

@@ -24,6 +24,7 @@ A Hide belongs to its request's matter, and "no matter" is one more. It ends onl
 A continuation also heeds its sources' matters, which its row lists, and "no matter". That list decides nothing about how long anything lasts.
 
 Deleted: families, origins and kin; holders; the table `session_scopes` with four triggers; the batch's guards; undelete's obstacle and its flag; lines of releases; the page's questions about Hides that would end.
+The source lost 1,045 lines and gained 900. Of those, 175 are the new routes, their command and the migration.
 
 ## Options
 
@@ -51,6 +52,8 @@ a busy program's requests commit one by one. A Hide with no matter locks her key
 - Hides and releases outlive deletion. That is the design, and the changelog's upgrade step.
 - Releases reach less far. One that meets a source from elsewhere which masked the name is dropped, where it used to be noted for each line. So a chat with no matter must repeat it while it sends back an earlier turn.
 - "No matter" holds 5,000 Hides, and a program that hides other terms in every request will get there. It is then refused, and told what to do.
+- Each Hide with no matter is sought in every later request with none. On SQLite and a busy machine, a start with 1,600 characters took 8 ms with no Hide, 13 ms with 50, 33 ms with 500 and 252 ms with 5,000 (medians of seven).
+- Every start has one more statement in its write, the guard. Its cost was not measured by itself.
 - A matter's names outlast its last expired session or prefill by one to two hours, and longer if no gateway runs for that long. That delay replaces the holders of a prefill's names (LEAK-50).
 - The page still copies a deleted source's own Hides into its open form, since that source may have been of another matter.
 
@@ -67,9 +70,16 @@ Hides that an earlier release erased with their drafts are gone from the store. 
 - A version after a restore has 16 digits, and a number in a query could have 15. So nothing could be erased there. The random histories found it.
 - With `session_scopes` gone, a row whose revision a statement lowered took its entry in the inventory along, and its Hide was forgotten in silence. An old fault test showed it. The entry now never falls.
 - The page asks a preview with no matter whether two terms are spellings of one. With a saved Hide there, every term would have seemed so, and one release would have taken back all Hides of the form. Found by reading.
+- The new check of entries read every scope's choices, so one unreadable row ended it. A test of blank pages showed that.
 - Undelete first added Hides only from a copy with an old schema. But an archive restores into a new one.
 
 ## Tests
 
 `tests/store/test_choice_orders.py` plays random histories of Hides, releases, continuations, prefills, failed lines, deletions, expiries and erasures, late, twice and after a restore. No deletion changes its model.
+Five faults were put in, one at a time, and each failed all three seeds: a deletion erases its matter's choices; a continuation ignores "no matter"; so does a request with no `mask`; an erasure ignores `seen`; a failed line saves nothing.
+
 `tests/upgrade/test_choices.py` has three releases store choices, 15a38c7f among them. `tests/gateway/page/test_deleting.py` takes both of the page's ways in Chromium.
+On the code before, those two fail with the term in the prompt.
+
+The audit's three scripts pass. Two older scripts, for LEAK-13, demand that deleting a matter's drafts erases its Hides, which is what changed. Copies that also erase its choices pass, and are otherwise the same.
+`tests/store/test_lost_scopes.py` replaces the tests of lost references, whose table is gone. The tests of holders went with them, and those of undelete's obstacle now demand that the later Hide holds.
