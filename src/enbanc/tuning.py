@@ -30,6 +30,15 @@ class Tuning:
     keep: float = 0.15
     """A node is withdrawn when its chance falls below this share of its session's bar."""
 
+    # When lists are coarse, and fine ones asked for early: policy/close_calls.py, journal/protocol-5.md
+    coarse_from: float = 16
+    """Sessions at a coordinator. With fewer, no round trip is spent on saving bytes."""
+    close_missing: float = 0.3
+    close_ratio: float = 0.92
+    close_chance: float = 0.3
+    """A node is a close call once at most this share of the weight has yet to answer, if its second token has
+    this share of the leader's score, and if it has this chance of lying on the final text."""
+
     # What a node costs at a firm that is slower than most: policy/slowness.py, journal/slower-firm.md
     slack: float = 0.25
     """A firm may take longer than the median one by this share of a round. Passes differ that much."""

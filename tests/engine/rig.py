@@ -107,7 +107,7 @@ class Rig:
             self.scorers[link].receive(0, self.down[link].popleft())
         if work := self.scorers[link].next_pass():
             self.read += work.read
-            self.up[link] += [answer.payload for answer in work.run()]
+            self.up[link] += [answer.payload for answer in work.finish(work.run())]
 
     def deliver(self, link):
         while self.up[link]:

@@ -20,9 +20,9 @@ PROMPT = [1, 7, 9]
 class Busy(Rig):
     """Two firms, with enough sessions to share. Links 0 and 1 are the first firm's."""
 
-    def __init__(self, servers=2, sessions=FEWEST_SESSIONS + 2, **options):
+    def __init__(self, servers=2, sessions=FEWEST_SESSIONS + 2, max_tokens=150, **options):
         super().__init__((1, 9), servers=servers, drafter=MadeUp(9), draft_tokens=2, answer_s=0.02, **options)
-        self.requests = {str(seed): Settings(seed=seed, max_tokens=150) for seed in range(sessions)}
+        self.requests = {str(seed): Settings(seed=seed, max_tokens=max_tokens) for seed in range(sessions)}
         for session, request in self.requests.items():
             self.engine.open(session, PROMPT, 0, request, 0)
         self.rounds(6)

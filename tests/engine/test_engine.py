@@ -71,7 +71,7 @@ def test_a_second_server_that_disagrees_halts_the_session():
         lambda head, body: (head._replace(number=2), body),
         lambda head, body: (head._replace(mirror=2), body),
         lambda head, body: (head._replace(serial=99), body),
-        lambda head, body: (head, body._replace(digests=body.digests ^ 1)),
+        lambda head, body: (head, body._replace(seal=body.seal ^ 1)),
         lambda head, body: (head, body._replace(levels=body.levels + 1)),
         lambda head, body: (head, body._replace(nodes=body.nodes + 10**6)),
         lambda head, body: (
@@ -90,7 +90,7 @@ def test_a_damaged_answer_is_refused_whole(damage):
     rig.step()
     rig.score(0)
     with pytest.raises(ProtocolError):
-        rig.engine.receive(0, scores.encode(*damage(*scores.decode(rig.up[0][0]))), 0)
+        rig.engine.receive(0, scores.encode(*damage(*scores.decode(rig.up[0][0])[:2])), 0)
     rig.step()
     assert not rig.decided
 

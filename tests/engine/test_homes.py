@@ -129,7 +129,9 @@ def test_a_firm_that_returns_empty_reads_each_waiting_session_once_before_it_cop
 def test_a_stall_moves_nothing():
     rig = Busy(4, 48, tuning=NO_COPIES)
     before = [held(rig, link) for link in range(4)]
-    assert len(rig.rounds(15, without=[0])) == 36
+    givers = rig.rounds(15, without=[0])  # Its earlier lists may still decide a token that awaited fine ones.
+    assert all(len(servers) == 1 for servers in givers.values())
+    assert sum(0 not in servers for servers in givers.values()) == 36
     assert [held(rig, link) for link in range(4)] == before
 
 

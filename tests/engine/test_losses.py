@@ -224,7 +224,7 @@ def test_a_stall_of_a_server_that_is_reading_a_lost_ones_sessions_adds_nothing_t
 
 
 def test_copies_for_a_false_alarm_go_as_soon_as_the_home_answers_though_it_has_others_to_read(monkeypatch):
-    rig = Busy(3, 24, tuning=NO_COPIES)
+    rig = Busy(3, 24, max_tokens=390, tuning=NO_COPIES)
     rig.rounds(30)
     own = held(rig, 1)
     rig.rounds(26, without=[1])
@@ -234,6 +234,7 @@ def test_copies_for_a_false_alarm_go_as_soon_as_the_home_answers_though_it_has_o
     rig.engine.detach(0)
     rig.rounds(8, without=[0])
     assert not own & held(rig, 2)
+    assert own <= held(rig, 1), "its sessions have ended"
 
 
 def test_a_server_that_is_reading_for_another_coordinator_is_not_taken_for_frozen(monkeypatch):

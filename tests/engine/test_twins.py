@@ -94,7 +94,7 @@ class Linked(Rig):
             scorer.exchange.deliver(*arrived)
         if work := scorer.next_pass(self.now):
             self.reads[link] += work.read
-            self.up[link] += [answer.payload for answer in work.run()]
+            self.up[link] += [answer.payload for answer in work.finish(work.run())]
         run_chores(scorer.caches.take_chores())
         for twin, beat in scorer.exchange.beats(self.now, STEP_S, (link + 1) % self.servers):
             port.send(beat, self.now)

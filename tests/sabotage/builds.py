@@ -109,8 +109,8 @@ def coordinator_awaits_no_probe(patch: Patch) -> None:
     decode = answers.decode
 
     def trusting(payload: bytes) -> Any:
-        head, scores = decode(payload)
-        return head._replace(unproven=False), scores
+        head, *rest = decode(payload)
+        return head._replace(unproven=False), *rest
 
     patch(answers, "decode", trusting)
 
@@ -142,7 +142,7 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
     from enbanc.coordinator.verify import answers
     from enbanc.coordinator.verify.latecomers import Latecomers
     from enbanc.forest.errors import ProtocolError
-    from enbanc.forest.scores import DIGEST_MASK
+    from enbanc.forest.scores import seal_of
 
     take, file, decode, tables = answers.Answers.take, answers.Answers.file, answers.decode, []
 
@@ -161,9 +161,13 @@ def coordinator_accepts_stale_answers(patch: Patch) -> None:
     def renewing(payload: bytes) -> Any:
         if not tables:
             return decode(payload)
-        (head, scores), (editor,) = decode(payload), tables
-        digests = np.append(editor.forest.nodes["digest"], 0).take(scores.nodes, mode="clip") & DIGEST_MASK
-        return head._replace(serial=editor.serial - 1), scores._replace(digests=digests)
+        (head, scores, _), (editor,) = decode(payload), tables
+        digests = np.append(editor.forest.nodes["digest"], 0).take(scores.nodes, mode="clip")
+        return (
+            head._replace(serial=editor.serial - 1),
+            scores._replace(seal=seal_of(scores.nodes, digests)),
+            None,
+        )
 
     patch(answers.Answers, "take", taking)
     patch(answers.Answers, "file", filing)

@@ -15,11 +15,13 @@ from msgspec import inspect
 from enbanc.coordinator.engine import Step
 from enbanc.forest import varint
 from enbanc.forest.errors import ProtocolError
+from enbanc.forest.scores import with_checksum
 from enbanc.jit import cache_home
 from enbanc.wire import feed, link
 from enbanc.wire.channel import Channel
 from enbanc.wire.frames import PREAMBLE, Deframer, frame
 from tests.simulation.parts import Coordinator
+from tests.simulation.schedules import calm
 from tests.simulation.world import World
 
 ROUNDS = int(os.environ.get("FUZZ_ROUNDS", "100"))
@@ -65,14 +67,18 @@ class Garbled(World):
 
 @pytest.mark.parametrize("direction", ["work", "answer"])
 def test_damaged_payloads_in_the_midst_of_real_sessions(direction: str) -> None:
-    refused = 0
+    def forge(answer: bytes, choose: random.Random) -> bytes:
+        """With a checksum that fits, so that the damage reaches the decoder."""
+        return with_checksum(damage(answer[:-4], choose))
+
+    refused, garble = 0, damage if direction == "work" else forge
     for seed in range(ROUNDS):
         world = Garbled(seed)
         for _ in range(300):
             for connection in world.connections:
                 queue = connection.down if direction == "work" else connection.up
                 if queue and world.random.random() < 0.03:
-                    queue[-1], connection.tampered = damage(queue[-1], world.random), True
+                    queue[-1], connection.tampered = garble(queue[-1], world.random), True
             try:
                 world.random.choice(world.moves())()
             except Exception as error:
@@ -80,6 +86,25 @@ def test_damaged_payloads_in_the_midst_of_real_sessions(direction: str) -> None:
                 raise
         refused += world.seen[f"{direction} refused"]
     assert refused > ROUNDS
+
+
+def test_a_damaged_answer_gets_a_refusal_and_never_a_token() -> None:
+    """The world compares every token with the reference, and the sessions end after new connections."""
+    refused = 0
+    for seed in range(ROUNDS // 2):
+        world = World(seed)
+        for _ in range(300):
+            for connection in world.connections:
+                if connection.up and world.random.random() < 0.03:
+                    sound, connection.tampered = connection.up[0], True
+                    if (bad := damage(sound, world.random)) == sound or not connection.coordinator_open:
+                        continue
+                    connection.up[0], before = bad, world.seen["answer refused"]
+                    world.deliver_answer(connection)
+                    assert world.seen["answer refused"] == before + 1
+            world.random.choice(world.moves())()
+        refused += calm(world)["answer refused"]
+    assert refused > ROUNDS // 2
 
 
 def test_numbers_either_round_trip_or_are_refused() -> None:

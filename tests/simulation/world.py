@@ -5,6 +5,7 @@ import itertools
 import random
 from collections import Counter
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from unittest import mock
 
 from enbanc import reference
@@ -50,6 +51,9 @@ class World:
         """Of the highest caps that a coordinator had connected at each answer of a firm, the lowest."""
         self.users = [f"lawyer-{n}" for n in range(limits.choice([1, 2, 3]))]
         self.tuning = limits.choice([Tuning(), _TIGHT_SHARES])
+        self.tuning = replace(
+            self.tuning, coarse_from=seed % 3
+        )  # With 2, it changes as sessions come and go.
         self.rooms = limits.choice([[None], [None], [1], [20], [None, 1, 20, 60]])
         """The tokens that the servers may say they can hold open."""
         self.caps = limits.choice([[NO_CAP], [NO_CAP], [NO_CAP, 8], [NO_CAP, 8, 4, 1], [NO_CAP, 1]])
@@ -275,7 +279,7 @@ class World:
             self.crash_server(server)
             return
         feeds = {each.id: each for each in self.connections if each.server is server and each.server_open}
-        for answer in server.running.run():
+        for answer in server.running.finish(server.running.run()):
             self.answers.append(answer.payload)
             if answer.feed in feeds:
                 feeds[answer.feed].up.append(answer.payload)

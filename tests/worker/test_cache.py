@@ -103,7 +103,7 @@ class Firms(Rig):
             scorer.receive(0, self.down[link].popleft())
         if work := scorer.next_pass():
             tokens = work.tokens
-            self.up[link] += [answer.payload for answer in work.run()]
+            self.up[link] += [answer.payload for answer in work.finish(work.run())]
         else:
             tokens = scorer.caches.read_precedents(0).tokens
             run_chores(scorer.caches.take_chores())

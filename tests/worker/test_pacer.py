@@ -41,7 +41,7 @@ async def test_the_given_share_of_passes_stall_within_the_range(monkeypatch: pyt
     monkeypatch.setattr(time, "sleep", stalls.append)
     paced = pacer(stall_rate=0.1, stall_ms=(200, 800))
     for _ in range(2000):
-        await paced.run(lambda: None, Effort(), paced.now())
+        await paced.run(lambda: None, Effort(1), paced.now())
     assert 160 <= len(stalls) <= 240
     assert 0.2 <= min(stalls) < 0.25 < 0.75 < max(stalls) <= 0.8
 
@@ -50,7 +50,7 @@ async def test_a_random_stall_lengthens_the_pass_that_it_interrupts() -> None:
     paced = pacer(pass_ms=200, stalls_per_s=40, stall_ms=(10, 10))
     stalling = asyncio.create_task(paced.stall_at_random())
     before, started = time.monotonic(), paced.now()
-    await paced.run(lambda: None, Effort(), started)
+    await paced.run(lambda: None, Effort(1), started)
     stalling.cancel()
     assert paced.now() - started >= 0.2
     assert time.monotonic() - before >= 0.21

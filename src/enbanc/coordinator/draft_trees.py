@@ -1,4 +1,4 @@
-"""All that a policy gets of the trees: it can read them, add drafts and drop drafts.
+"""All that a policy gets of the trees: it can read them, add and drop drafts, and ask for fine lists.
 
 So no slip in a policy can write a verdict, a firm's answer or a trunk. Numba lets a kernel write to the
 records of a read-only array, but not to its numbers, so each column is handed over by itself.
@@ -9,8 +9,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from enbanc.coordinator.trees import MARK, PLAN, Editor, Trees, edit, sprout
+from enbanc.coordinator.trees import MARK, PLAN, Editor, Trees, edit, refine, sprout
 from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.decoding.coarse import COARSE
 from enbanc.forest.trees import NONE, child_of
 from enbanc.forest.work import DROP
 from enbanc.jit import inline_kernel, kernel, lean_kernel
@@ -27,6 +28,7 @@ class Nodes(NamedTuple):
     parent: I32
     child: I32
     sibling: I32
+    level: I32
     born: I64
     guides: I32
     refusals: I32
@@ -79,6 +81,14 @@ def _drop(trees: Trees, drafts: I64) -> None:
             edit(trees, DROP, node, 0, 0)
 
 
+@lean_kernel
+def _refine(trees: Trees, nodes: I64) -> None:
+    for node in nodes:
+        is_live = 0 <= node < len(trees.nodes) and trees.nodes[node]["size"] > 0
+        if is_live and trees.marks[node]["verdict"] == NONE and trees.nodes[node]["level"] == COARSE:
+            refine(trees, node)
+
+
 def _read_only(array: NDArray[Any]) -> NDArray[Any]:
     """Unlike a view with its flag cleared, this one cannot be made writable again."""
     return np.asarray(array.data.toreadonly())
@@ -127,6 +137,10 @@ class DraftTrees:
         if len(parents) != len(tokens):
             raise ValueError("each parent needs one token")
         return _add(self.__editor.trees(len(parents)), parents, tokens, self.__vocabulary)
+
+    def refine(self, nodes: I64) -> None:
+        """Ask for these nodes' fine lists now, unless their coarse ones have been tried already."""
+        _refine(self.__editor.trees(), nodes)
 
     def drop(self, drafts: I64) -> None:
         """Withdraw these nodes and their descendants. A root stays."""

@@ -4,18 +4,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.coordinator.verify.states import AWAITED
+from enbanc.coordinator.verify.states import AWAITED, FOLLOW_UP, move
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
+from enbanc.decoding.coarse import FINE
 from enbanc.forest.arena import grown
 from enbanc.forest.trees import NONE, Forest, apply
-from enbanc.forest.work import ADD, ADVANCE, CLOSE, FollowUp, Terms
+from enbanc.forest.work import ADD, ADVANCE, CLOSE, REFINE, FollowUp, Terms
 from enbanc.jit import lean_kernel
 from enbanc.pinning import pinned
 
 MARK = np.dtype(
     [
         ("born", np.int64),  # the serial of the work that first named the node
+        ("former", np.int64),  # the number of the `FORMER` that had this node's number before, or 0
         ("asked_at", np.float64),
         ("guides", np.int32),  # how many firms have sent a list
         ("heard", np.int32),  # how many have one in the table, where it gets once a probe has vouched for it
@@ -26,6 +28,11 @@ MARK = np.dtype(
     ]
 )
 """What the coordinator knows of a node."""
+
+FORMER = np.dtype([("born", np.int64), ("digest", np.int64), ("former", np.int64)])
+"""A node whose number is in use again. A slow answer may still be sealed with its digest."""
+FORMERS = 1 << 18
+"""So many are remembered, which at full load is over a minute's. They are numbered from 1."""
 
 CELL = np.dtype(
     [
@@ -56,6 +63,8 @@ CURSOR = np.dtype(
         ("edits", np.int64),
         ("free", np.int64),  # how many nodes `Trees.free` lists
         ("taken", np.int64),  # how many of those have been used since the last flush
+        ("formers", np.int64),  # the number of the latest
+        ("coarse", np.int64),  # whether new nodes may have coarse lists
     ]
 )
 
@@ -69,6 +78,7 @@ class Trees(NamedTuple):
     marks: Records
     cells: Records
     plans: Records
+    formers: Records
     free: I64
     journal: I64
     cursor: Records
@@ -98,6 +108,14 @@ def _new_node(trees: Trees) -> int:
     node = trees.free[cursor["taken"]]
     cursor["taken"] += 1
     mark = trees.marks[node]
+    cursor["formers"] += 1
+    former = trees.formers[cursor["formers"] % FORMERS]
+    former["born"], former["digest"], former["former"] = (
+        mark["born"],
+        trees.nodes[node]["digest"],
+        mark["former"],
+    )
+    mark["former"] = cursor["formers"]
     mark["born"], mark["asked_at"], mark["heard"], mark["guides"] = cursor["serial"], cursor["now"], 0, 0
     mark["news"], mark["verdict"], mark["dropped"], mark["refusals"] = 0, NONE, 0, 0
     for cell in trees.cells[node]:
@@ -109,7 +127,20 @@ def _new_node(trees: Trees) -> int:
 def sprout(trees: Trees, parent: int, token: int) -> int:
     node = _new_node(trees)
     edit(trees, ADD, parent, node, token)
+    if not trees.cursor[0]["coarse"]:
+        trees.nodes[node]["level"] = FINE
     return node
+
+
+@lean_kernel
+def refine(trees: Trees, node: int) -> None:
+    """Ask for a coarse node's fine lists. A firm that has given its own already owes nothing."""
+    mark = trees.marks[node]
+    edit(trees, REFINE, node, 0, 0)
+    mark["verdict"], mark["asked_at"] = NONE, trees.cursor[0]["now"]
+    for cell in trees.cells[node]:
+        if cell["level"] < FINE:
+            move(cell, mark, FOLLOW_UP)
 
 
 class Editor:
@@ -120,6 +151,7 @@ class Editor:
         self.marks: Records = np.zeros(0, MARK)
         self.cells: Records = np.zeros((0, firms), CELL)
         self.plans: Records = np.zeros(0, PLAN)
+        self._formers: Records = np.zeros(FORMERS, FORMER)
         self._free: I64 = np.zeros(0, np.int64)
         self._free_slots: list[int] = []
         self._journal: I64 = np.zeros((0, 4), np.int64)
@@ -152,13 +184,17 @@ class Editor:
     def set_time(self, now: float) -> None:
         self._position["now"] = now
 
+    def allow_coarse(self, *, coarse: bool) -> None:
+        """For the nodes that are added from now on."""
+        self._position["coarse"] = coarse
+
     def trees(self, room: int = 0) -> Trees:
         """The columns, with room for that many new nodes."""
         forest = self.forest
         if room and self._position["free"] - self._position["taken"] < room:
             self._widen(len(forest.nodes) + max(room, len(forest.nodes) // 4), len(forest.slots))
         if self._trees is None or self._trees.tokens is not forest.tokens:
-            own = self.marks, self.cells, self.plans, self._free, self._journal, self._cursor
+            own = self.marks, self.cells, self.plans, self._formers, self._free, self._journal, self._cursor
             self._trees = pinned(Trees(forest.nodes, forest.slots, forest.tokens, *own))
         return self._trees
 
@@ -195,4 +231,4 @@ class Editor:
         self.forest.widen(nodes, slots)
         self.marks, self.cells = grown(self.marks, nodes), grown(self.cells, nodes)
         self.plans = grown(self.plans, slots)
-        self._journal = grown(self._journal, 3 * nodes + 2 * slots)
+        self._journal = grown(self._journal, 4 * nodes + 2 * slots)

@@ -3,16 +3,19 @@
 A firm's cut-off bounds the score of every token that it left out. So a token's true score is at
 least what the lists give it, and at most that plus the weighted cut-offs of the firms that did not
 list it. The leader is proven once no other token's upper bound reaches its lower bound.
+A coarse list rounds its masses down, so the upper bound also counts what that may have taken off.
 A penalty is a part of the boost, which all firms share, so it changes nothing in this.
 
 The same argument proves a plain session's token if each firm first rebuilds its own row from its top K.
-`terms` below is a record of a session's terms, and the spans then also hold each firm's `missing` mass.
+`terms` below is a record of a session's terms, and the spans then also hold each firm's `missing` mass,
+and the `level` of its list.
 """
 
 import numpy as np
 
 from enbanc.decoding.arrays import I32, I64, Lists, Records
 from enbanc.decoding.blend import EXACT, Blend, first_allowed, leader, rebuilding, rebuilt_mass, tally
+from enbanc.decoding.coarse import COARSE, DROPPED, WIDEST
 from enbanc.decoding.codes import MAX_CODE, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import mix
 from enbanc.decoding.penalties import Penalty, penalised_boost
@@ -39,6 +42,17 @@ def _unheard(units: I64, entries: I64, spans: Records, token: int) -> float:
     for firm in range(len(spans)):
         if _entry_for(entries, spans[firm], token) < 0:
             bound += units[firm] * np.float64(spans[firm]["cutoff"])
+    return bound
+
+
+@lean_kernel
+def _rounded_off(units: I64, entries: I64, spans: Records, token: int) -> int:
+    """The most weighted mass that coarse lists could have dropped from their entries for `token`."""
+    bound = 0
+    for firm in range(len(spans)):
+        entry = _entry_for(entries, spans[firm], token)
+        if spans[firm]["level"] == COARSE and entry >= 0:
+            bound += units[firm] * (entry_mass(entry | DROPPED) - entry_mass(entry))
     return bound
 
 
@@ -76,9 +90,11 @@ def prove(blend: Blend, entries: I64, spans: Records, terms: np.void, position: 
     if unlisted >= to_beat:
         return UNPROVEN
     for at in range(count):
-        if at != best and scores[at] + unlisted >= to_beat:
+        if at != best and scores[at] * WIDEST + unlisted >= to_beat:
             unheard = _unheard(units, entries, spans, tokens[at])
-            # A token that no firm left out has its exact score, and the leader already beat it or its id.
+            boost = penalised_boost(mix(terms["key"], position), tokens[at], terms["heat"], penalty)
+            unheard += _rounded_off(units, entries, spans, tokens[at]) * boost
+            # A token that every firm gave in full has its exact score, and the leader beat it or its id.
             if unheard and scores[at] + unheard >= to_beat:
                 return UNPROVEN
     return int(tokens[best])
@@ -120,14 +136,19 @@ def well_formed(lists: Lists, size: int, banned: I32) -> bool:
 
 
 @lean_kernel
-def within(listed: I64, other: I64, cutoff: float, position_key: int, heat: int, penalty: Penalty) -> bool:
-    """Whether the entries `listed` fit what another list of the same row, and its cut-off, said."""
+def within(
+    listed: I64, other: I64, cutoff: float, ignored: int, position_key: int, heat: int, penalty: Penalty
+) -> bool:
+    """Whether the entries `listed` fit what another list of the same row, and its cut-off, said.
+
+    The `ignored` bits of their codes may differ.
+    """
     at = 0
     for entry in listed:
         while at < len(other) and entry_token(other[at]) < entry_token(entry):
             at += 1
         if at < len(other) and entry_token(other[at]) == entry_token(entry):
-            if other[at] != entry:
+            if (other[at] ^ entry) & ~ignored:
                 return False
         elif entry_mass(entry) * penalised_boost(position_key, entry_token(entry), heat, penalty) > cutoff:
             return False

@@ -9,10 +9,12 @@ side works out the node's digest for itself.
 import numpy as np
 
 from enbanc.decoding.arrays import ASK, I32, I64, Batch, Records
+from enbanc.decoding.blend import EXACT
+from enbanc.decoding.coarse import COARSE, FINE, LONGEST
 from enbanc.decoding.noise import mix
 from enbanc.forest.arena import Arena, grown
 from enbanc.forest.errors import ProtocolError
-from enbanc.forest.work import ADD, ADVANCE, CLOSE, DROP, FOLLOW_UPS, FollowUp, Open, Terms
+from enbanc.forest.work import ADD, ADVANCE, CLOSE, DROP, FOLLOW_UPS, REFINE, FollowUp, Open, Terms
 from enbanc.jit import kernel, lean_kernel
 
 NONE = -1
@@ -26,8 +28,8 @@ NODE = np.dtype(
         ("parent", np.int32),
         ("child", np.int32),
         ("sibling", np.int32),
-        ("level", np.int32),  # 1, and one more for each follow-up
-        ("scored", np.int32),  # the last level that this side scored it for
+        ("level", np.int32),  # of the list that is asked for: COARSE or FINE, and more for a follow-up
+        ("scored", np.int32),  # the last level that this side scored it for, or NONE
     ]
 )
 SLOT = np.dtype(
@@ -63,13 +65,20 @@ def child_of(nodes: Records, parent: int, token: int) -> int:
 @kernel
 def asked(slot: np.void, level: int) -> int:
     """The most entries that a list may have, besides named tokens."""
-    return int(slot["k"]) if level == 1 else FOLLOW_UPS[level - 2][0]
+    return int(slot["k"]) if level <= FINE else FOLLOW_UPS[level - 2][0]
 
 
 @lean_kernel
-def _plant(nodes: Records, node: int, slot: int, size: int, digest: int) -> None:
+def may_be_coarse(slot: np.void) -> bool:
+    """Only the proof of an exact blend can use bounds. Cutting a list would need any penalties."""
+    plain = slot["rebuild"] == EXACT and not (slot["audit"] or slot["frequency"] or slot["presence"])
+    return bool(plain and slot["reach"] > 0 and slot["k"] <= LONGEST)
+
+
+@lean_kernel
+def _plant(nodes: Records, node: int, slot: int, size: int, digest: int, level: int) -> None:
     new = nodes[node]
-    new["slot"], new["size"], new["digest"], new["level"], new["scored"] = slot, size, digest, 1, 0
+    new["slot"], new["size"], new["digest"], new["level"], new["scored"] = slot, size, digest, level, NONE
     new["parent"] = new["child"] = new["sibling"] = NONE
 
 
@@ -103,7 +112,8 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
     target = nodes[node]
     slot = slots[target["slot"]]
     if kind == ADD and first < len(nodes) and nodes[first]["size"] == 0 and target["size"] + 1 < slot["room"]:
-        _plant(nodes, first, target["slot"], target["size"] + 1, mix(target["digest"], second))
+        level = COARSE if may_be_coarse(slot) else FINE
+        _plant(nodes, first, target["slot"], target["size"] + 1, mix(target["digest"], second), level)
         new = nodes[first]
         new["token"], new["parent"], new["sibling"] = second, node, target["child"]
         target["child"] = first
@@ -114,8 +124,10 @@ def apply(nodes: Records, slots: Records, tokens: I32, edit: I64) -> bool:
         _unlink(nodes, node)
         _fell(nodes, slot["root"])
         tokens[slot["start"] + slot["size"]] = target["token"]
-        slot["read"] += target["scored"] > 0
+        slot["read"] += target["scored"] != NONE
         slot["root"], slot["size"], slot["opened"] = node, target["size"], 0
+    elif kind == REFINE:
+        target["level"] = max(target["level"], FINE)
     elif kind == CLOSE and target["parent"] == NONE:
         _fell(nodes, node)
         slot["size"] = 0
@@ -137,7 +149,7 @@ def _plant_root(nodes: Records, slots: Records, slot: int, named: I64) -> None:
     digest = 0
     for value in named:
         digest = mix(digest, value)
-    _plant(nodes, slots[slot]["root"], slot, slots[slot]["size"], digest)
+    _plant(nodes, slots[slot]["root"], slot, slots[slot]["size"], digest, FINE)
 
 
 @lean_kernel
@@ -159,7 +171,7 @@ def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int
         ask["top_p"], ask["key"], ask["heat"] = slot["top_p"], slot["key"], slot["heat"]
         proven, ask["prompt"] = slot["reach"] > 0, slot["prompt"]
         ask["frequency"], ask["presence"] = slot["frequency"] * proven, slot["presence"] * proven
-        ask["reach"] = slot["reach"] if node["level"] == 1 else 0
+        ask["reach"] = slot["reach"] if node["level"] <= FINE else 0
         for at in range(depth - 1, -1, -1):
             tokens[branch + at] = node["token"]
             node = nodes[node["parent"]]

@@ -12,12 +12,13 @@ from enbanc.decoding.codes import UNIT
 from enbanc.forest import varint
 from enbanc.forest.errors import ProtocolError
 
-ADD, DROP, ADVANCE, CLOSE = range(4)
+ADD, ADVANCE, DROP, REFINE, CLOSE = range(5)
 """An edit is four numbers: its kind, the node that it acts on, and two more.
 
 ADD      parent, child, token    a new draft
 DROP     node                    it and its descendants are no longer wanted
 ADVANCE  child of the root       its token is decided: it joins the trunk, and its rivals go
+REFINE   node                    a coarse list will not do: its level becomes `FINE`, unless it is higher
 CLOSE    root                    the session is over
 """
 
@@ -36,7 +37,7 @@ MAX_NAMED = 64
 FOLLOW_UPS = ((128, 4), (128, 16), (2048, 32), ((1 << 31) - 1, MAX_NAMED))
 """For each level from 2 on, the length of list that is asked for and the most tokens that are named.
 
-Level 1 is what the session's terms say. A firm cuts both down to its cap.
+Level 1 is what the session's terms say, and level 0 is that made coarse. A firm cuts both down to its cap.
 """
 LEVELS = 1 + len(FOLLOW_UPS)
 

@@ -215,7 +215,8 @@ class Batcher:
                 self._is_catching_up = False
             if not work.writes:
                 self.long_reads.record(work.effort, lasted_s)
-            self.meter.record(work.effort, lasted_s)
+            if work.tokens or not self.probed:  # An empty one lasts as long as a probe, or no time at all.
+                self.meter.record(work.effort, lasted_s)
             self.meter.apportion(work.effort, lasted_s, writes=work.writes)
 
     def _share(
@@ -229,4 +230,4 @@ class Batcher:
         unproven = self.probed and len(chosen[0]) > 0
         head = Head(*mirror.next_head(unproven=unproven)[:4], warm, backlog_s, *load, unproven)
         questions = self._disclosure.questions(mirror.forest, chosen[0], mirror.model.vocabulary.size)
-        return Share(feed, mirror.model, head, *chosen, questions)
+        return Share(feed, mirror, head, chosen, questions)

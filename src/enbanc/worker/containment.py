@@ -73,6 +73,8 @@ def _checked(model: Model, batch: Batch) -> Lists:
     lists, vocabulary = model.score(batch), model.vocabulary
     if not well_formed(lists, vocabulary.size, np.array(vocabulary.banned, np.int32)):
         raise ValueError("a list is not part of a distribution")
+    if (np.diff(lists.ends) > batch.asks["k"]).any():
+        raise ValueError("a list is longer than was asked for")
     return lists
 
 

@@ -9,16 +9,18 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.decoding.arrays import F64, I32, I64, U8, Flags, Records
+from enbanc.decoding.coarse import FINE
 from enbanc.forest import varint
 from enbanc.forest.arena import grown
 from enbanc.forest.errors import ProtocolError
-from enbanc.forest.scores import Head, model_tag
+from enbanc.forest.scores import Head, Refinement, model_tag
 from enbanc.forest.trees import NONE, Forest, following
 from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
 from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
 from enbanc.wire.leases import DRAFTS
 from enbanc.worker.effort import Effort
+from enbanc.worker.fine_lists import FineLists, any_unrefined
 from enbanc.worker.twins.books import BLANK, BOOK
 
 COPY, IDLE, READING, WRITING = range(4)
@@ -59,6 +61,12 @@ def _is_long_read(slot: np.void, long: int) -> bool:
     return bool(slot["size"] >= long and slot["size"] - slot["read"] > TAIL)
 
 
+@lean_kernel
+def _needs_pass(node: np.void) -> bool:
+    """A fine list that is asked for after the coarse one has been kept."""
+    return bool(node["scored"] == NONE or node["level"] > max(node["scored"], FINE))
+
+
 @kernel
 def _demands(
     nodes: Records, slots: Records, mine: Flags, waits: Flags, long: int
@@ -67,7 +75,7 @@ def _demands(
     new, longs = np.empty(len(slots), np.bool_), np.zeros(len(slots), np.bool_)
     apart = awaited = under_way = 0
     for node in nodes:
-        if node["size"] and node["scored"] != node["level"]:
+        if node["size"] and _needs_pass(node):
             slot = node["slot"]
             unscored[slot] += mine[slot] or (slots[slot]["opened"] > 0 and node["parent"] == NONE)
     for index, slot in enumerate(slots):
@@ -125,7 +133,7 @@ def _claim(
         ready = served[index] and not waits[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
         node = slot["root"] if ready and (mine[index] or slot["opened"]) else NONE
         while node != NONE:
-            if nodes[node]["scored"] != nodes[node]["level"]:
+            if _needs_pass(nodes[node]):
                 nodes[node]["scored"], slot["read"] = nodes[node]["level"], slot["size"]
                 wanted[0, count] = node
                 wanted[1, count], wanted[2, count] = nodes[node]["digest"], nodes[node]["level"]
@@ -172,13 +180,18 @@ class Mirror:
         self.held = 0
         """The room that those take."""
         self.urgencies: F64 = np.zeros(0)
-        self.owes = True
-        """Whether the coordinator waits for an answer, even if there is nothing to score."""
+        self.fine_lists = FineLists()
+        self._is_awaited, self._is_unrefined = True, False
         self._head = Head(name, serial - 1, model_tag(model.fingerprint), 0)
 
     @property
     def serial(self) -> int:
         return self._head.serial
+
+    @property
+    def owes(self) -> bool:
+        """Whether the coordinator waits for an answer, even if there is nothing to score."""
+        return self._is_awaited or self._is_unrefined
 
     def follow(self, work: Work) -> None:
         """Make the coordinator's changes, which must be the next in order."""
@@ -209,7 +222,8 @@ class Mirror:
             self._check(max(question.named, default=0))
             self.forest.follow_up(question)
         self._head = self._head._replace(serial=work.serial)
-        self.owes, self.rests = self.owes or work.awaited, False
+        self._is_awaited, self.rests = self._is_awaited or work.awaited, False
+        self._is_unrefined = any_unrefined(self.forest.nodes)
         survey = _survey(self.forest.slots, roles, in_use := grown(self.in_use, len(roles)))
         changed, self.mine, self.sessions, self.scored, self.homes, self.held = survey
         self.in_use, self.changed = in_use, changed.tolist()
@@ -225,7 +239,7 @@ class Mirror:
         """Returns its handle and the text to keep. Scored drafts are lost, so as many tokens are unread."""
         row, nodes = self.forest.slots[slot], self.forest.nodes
         kept, self.parked[slot] = self.forest.trunk(slot)[: row["read"]], True
-        lost = np.count_nonzero((nodes["slot"] == slot) & (nodes["size"] > 0) & (nodes["scored"] > 0))
+        lost = np.count_nonzero((nodes["slot"] == slot) & (nodes["size"] > 0) & (nodes["scored"] != NONE))
         row["read"], self._has_parked = max(row["read"] - lost, 0), True
         return int(row["handle"]), kept
 
@@ -240,8 +254,15 @@ class Mirror:
 
     def next_head(self, *, unproven: bool) -> Head:
         """An `unproven` answer needs another after it, to vouch for it."""
-        self._head, self.owes = self._head._replace(number=self._head.number + 1), unproven
+        self._head, self._is_awaited = self._head._replace(number=self._head.number + 1), unproven
         return self._head
+
+    def refinement(self, head: Head) -> Refinement | None:
+        """To go with that answer: the fine lists that are asked for, and that it leaves vouched for."""
+        if not self._is_unrefined:
+            return None
+        scores, self._is_unrefined = self.fine_lists.take(self.forest.nodes, head.number - head.unproven)
+        return Refinement(self.serial, scores) if len(scores.nodes) else None
 
     def _open(self, opening: Open) -> None:
         prefix = varint.unpack(opening.prefix)

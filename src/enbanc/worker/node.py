@@ -346,7 +346,7 @@ class Worker:
             self._long_pass_until = began + excused_s(
                 expected_s or self._pacer.usual_s, work.read + work.restored, self._pacer.shortest_s
             )
-            for answer in await self._pacer.run(work.run, work.effort, started, later=True):
+            for answer in work.finish(await self._pacer.run(work.run, work.effort, started, later=True)):
                 if route := self.routes.get(answer.feed):
                     uplink, lane, model = route
                     uplink.answer(frame(lane, answer.payload))

@@ -50,7 +50,7 @@ class Pacer:
 
         With `later`, its probe may be left to the next pass.
         """
-        result, passes = await self._proven(work, effort, started, later=later, least=1)
+        result, passes = await self._proven(work, effort, started, later=later)
         if tokens := effort.tokens:
             self._latest_s.append(self.now() - started)
             if (
@@ -63,7 +63,7 @@ class Pacer:
 
     async def aside(self, work: Callable[[], object]) -> None:
         """Do work that runs no token through the model, on the thread that the passes use."""
-        self._stall_by_chance((await self._proven(work, Effort(), self.now(), later=False, least=0))[1])
+        self._stall_by_chance((await self._proven(work, Effort(), self.now(), later=False))[1])
 
     async def stall_at_random(self) -> None:
         """Freeze `stalls_per_s` times a second on average, busy or idle."""
@@ -76,13 +76,13 @@ class Pacer:
             await asyncio.sleep(0)
 
     async def _proven(
-        self, work: Callable[[], _Result], effort: Effort, started: float, *, later: bool, least: int
+        self, work: Callable[[], _Result], effort: Effort, started: float, *, later: bool
     ) -> tuple[_Result, int]:
         """The result, and the number of passes that it was charged as."""
 
         def paced() -> tuple[_Result, int, float]:
             result, calls = guarded(work), guarded(lambda: self._prove(later))
-            passes = max(calls.probes + max(calls.scorings, effort.tokens > 0), least)
+            passes = calls.probes + max(calls.scorings, effort.tokens > 0)
             whole = effort._replace(tokens=effort.tokens + calls.probe_tokens)
             end = started + passes * self._config.pass_ms / 1e3 + whole.lasts_s(self._each_s)
             self._sleep_until(end)  # here, because the event loop's timers round to milliseconds

@@ -1,16 +1,19 @@
 """One pass of the model: its tokens are fixed, and it shares nothing that later edits change."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from enbanc.decoding.arrays import I32, I64, Lists, joined
+from enbanc.decoding.arrays import I32, I64, Lists, Records, joined
 from enbanc.decoding.batches import merged, split
-from enbanc.forest.scores import Columns, Head, encode
+from enbanc.decoding.coarse import coarsened
+from enbanc.forest.scores import Columns, Head, encode, seal_of, with_refinement
 from enbanc.models.base import Model
 from enbanc.worker import containment
 from enbanc.worker.cache import Chore, run_chores
 from enbanc.worker.disclosure import Disclosure, Questions
 from enbanc.worker.effort import Effort
+from enbanc.worker.mirror import Mirror
 
 
 class Answer(NamedTuple):
@@ -24,11 +27,11 @@ class Share(NamedTuple):
     """One coordinator's part of a pass."""
 
     feed: int
-    model: Model
+    mirror: Mirror
+    """The models' thread may use only its model."""
     head: Head
-    nodes: I64
-    digests: I64
-    levels: I64
+    claimed: tuple[I64, I64, I64]
+    """As `Mirror.claim` gives it."""
     questions: Questions
 
 
@@ -38,12 +41,12 @@ def _calls(shares: list[Share]) -> list[list[int]]:
     for at, share in enumerate(shares):
         if handles := set(share.questions.batch.asks["handle"].tolist()):
             for model, held, members in groups:
-                if model is share.model and held.isdisjoint(handles):
+                if model is share.mirror.model and held.isdisjoint(handles):
                     held.update(handles)
                     members.append(at)
                     break
             else:
-                groups.append((share.model, handles, [at]))
+                groups.append((share.mirror.model, handles, [at]))
     return [members for *_, members in groups]
 
 
@@ -51,7 +54,7 @@ def _score(shares: list[Share]) -> list[tuple[Lists, list[int]]]:
     """Each share's lists and failed positions. A call of a model is a pass, so coordinators share one."""
     scored: dict[int, tuple[Lists, list[int]]] = {}
     for members in _calls(shares):
-        model, batches = shares[members[0]].model, [shares[at].questions.batch for at in members]
+        model, batches = shares[members[0]].mirror.model, [shares[at].questions.batch for at in members]
         lists, failed = containment.score(model, merged(batches) if len(batches) > 1 else batches[0])
         counts, start = [len(batch.asks) for batch in batches], 0
         for at, count, own in zip(members, counts, split(lists, counts), strict=True):
@@ -73,11 +76,13 @@ class Pass:
     restored: float = 0
     writes: bool = True
     """Otherwise it only reads long texts."""
+    _fine: list[tuple[Lists, Records]] = field(default_factory=list)
+    """For each share, its lists before any was made coarse, and their remarks."""
 
     @property
     def scored(self) -> int:
         """A follow-up, or a list that the firm rebuilds, may score its position twice."""
-        return sum(len(share.nodes) + len(share.questions.specials) for share in self.shares)
+        return sum(len(share.claimed[0]) + len(share.questions.specials) for share in self.shares)
 
     @property
     def tokens(self) -> int:
@@ -94,13 +99,30 @@ class Pass:
         self.restored += effort.restored
 
     def run(self) -> list[Answer]:
+        """On the models' thread. `finish` must follow."""
         run_chores(self.chores)
         for model, handle, prefix in self.reads:
             containment.read(model, handle, prefix)
         answers = []
-        for share, (lists, failed) in zip(self.shares, _score(self.shares), strict=True):
-            lists, remarks = self.disclosure.answer(share.model, share.questions, lists, failed)
-            payload = encode(share.head, Columns(share.nodes, share.digests, share.levels, lists, remarks))
-            answers.append(Answer(share.feed, payload, len(share.nodes), int(lists.ends[-1])))
+        for share, scored in zip(self.shares, _score(self.shares), strict=True):
+            feed, mirror, head, (nodes, digests, levels), questions = share
+            lists, remarks = self.disclosure.answer(mirror.model, questions, *scored)
+            self._fine.append((lists, remarks))
+            lists, levels = coarsened(*lists, questions.batch.asks, levels)
+            payload = encode(head, Columns(nodes, seal_of(nodes, digests), levels, lists, remarks))
+            answers.append(Answer(feed, payload, len(nodes), len(lists.entries)))
         run_chores(self.afterwards)
         return answers
+
+    def finish(self, answers: list[Answer]) -> Iterator[Answer]:
+        """Just before they are sent, so that each takes along the fine lists asked for meanwhile."""
+        for (feed, mirror, head, claimed, _), fine, answer in zip(
+            self.shares, self._fine, answers, strict=True
+        ):
+            mirror.fine_lists.keep(claimed, *fine, head.number, len(mirror.forest.nodes))
+            if refinement := mirror.refinement(head):
+                lists, entries = len(refinement.scores.nodes), len(refinement.scores.lists.entries)
+                payload = with_refinement(answer.payload, refinement)
+                yield Answer(feed, payload, answer.lists + lists, answer.entries + entries)
+            else:
+                yield answer

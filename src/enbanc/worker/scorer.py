@@ -191,6 +191,7 @@ def warm() -> None:
     scorer.attach(0, FlatModel())
     scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())
     if work := scorer.next_pass():
-        work.run()
+        list(work.finish(work.run()))
+        work.shares[0].mirror.fine_lists.take(forest.nodes, 0)
         merged([work.shares[0].questions.batch])
     scorer.next_pass()

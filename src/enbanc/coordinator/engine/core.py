@@ -50,6 +50,7 @@ COUNTERS = (
     "lists",
     "entries",
     "stale",
+    "refined",
     "follow_ups",
     "drafter_positions",
     "second_drafter_positions",
@@ -81,6 +82,7 @@ class Engine:
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
         self._latecomers = Latecomers(self._editor)
         units, tuning = roster.units(), tuning or Tuning()
+        self._coarse_from = tuning.coarse_from
         self._dispatch = Dispatch(self._editor, tuning)
         shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources
         trees = DraftTrees(self._editor, roster.vocabulary.size)
@@ -514,6 +516,7 @@ class Engine:
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         self._admit(now)
+        self._editor.allow_coarse(coarse=len(self._names) >= self._coarse_from)
         plan = self._policy.plan(now)
         self._verdicts.follow_up()
         added = self._editor.added()

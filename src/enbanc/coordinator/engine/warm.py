@@ -54,5 +54,7 @@ def _first_answer(model: FlatModel, snapshot: Work) -> bytes:
     root = np.array([opening.root])
     lists, remarks = model.score(forest.batch(root)), np.zeros(1, scores.REMARK)
     head = scores.Head(snapshot.mirror or 0, snapshot.serial, scores.model_tag(model.fingerprint), 1)
-    columns = scores.Columns(root, forest.nodes["digest"][root], np.ones(1, np.int64), lists, remarks)
+    columns = scores.Columns(
+        root, scores.seal_of(root, forest.nodes["digest"][root]), np.ones(1, np.int64), lists, remarks
+    )
     return scores.encode(head, columns)

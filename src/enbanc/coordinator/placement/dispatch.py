@@ -293,7 +293,7 @@ class Dispatch:
         for held in list(self._engaged.values()):
             self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
         roles, sources = self._homes.review(self._servers)
-        updates = Updates(editor, worth, self._tags, self._retagged)
+        updates, compared = Updates(editor, worth, self._tags, self._retagged), self._homes.compared()
         holding, working, scoring = (counts := _count_roles(roles, sources)).tolist()
         for firm, number in np.argwhere(counts[0]).tolist():
             if (link := self._numbered[firm, number]) in self._links:
@@ -304,7 +304,9 @@ class Dispatch:
             if (holds := holding[firm][number] > 0) or held.holds or held.heard_at is None:
                 told = sources[firm, number].tobytes() if held.linked else b""
                 update = self._update(
-                    held, updates, Order(roles[firm, number].tobytes(), held.source.price, told)
+                    held,
+                    updates,
+                    Order(roles[firm, number].tobytes(), held.source.price, told, compared[firm]),
                 )
                 changed = changed or held.roles != (update.work.roles, told) or not update.is_empty
                 due.append((not working[firm][number], -(held.source.quickest_s or 0), link, update, holds))

@@ -330,6 +330,10 @@ class Homes:
             else:
                 place["excused_copy"] = server
 
+    def compared(self) -> list[bytes]:
+        """For each firm, a flag for each slot that two of its servers score, to check each other."""
+        return [row.tobytes() for row in (self._places["checked"] & (self._places["copy"] != NONE)).T]
+
     def debts(self, servers: Records) -> tuple[F64, I64]:
         """For each server, when the oldest root that it owes was asked, or infinity.
 

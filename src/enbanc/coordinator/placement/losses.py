@@ -103,8 +103,9 @@ def _unread(trees: Trees, places: Records, servers: Records) -> F64:
 
 @lean_kernel
 def _is_read(trees: Trees, slot: int, firm: int, place: np.void) -> bool:
-    """Lists that the former home gave may still decide tokens, so only a root that it left owing counts."""
-    size, owed = trees.slots[slot]["size"], trees.cells[trees.slots[slot]["root"], firm]["state"] < LISTED
+    """Lists that the former home gave may still decide tokens, so only a root that has none counts."""
+    size, cell = trees.slots[slot]["size"], trees.cells[trees.slots[slot]["root"], firm]
+    owed = cell["state"] < LISTED and cell["count"] < 0
     if owed and not place["owed_size"]:
         place["owed_size"] = size
     answered = place["owed_size"] > 0 and (place["owed_size"] < size or not owed)

@@ -10,9 +10,22 @@ import numpy as np
 
 from enbanc.coordinator.trees import Editor
 from enbanc.decoding.arrays import F32, I64, U8, Records
+from enbanc.decoding.coarse import COARSE
 from enbanc.forest import varint
-from enbanc.forest.trees import NONE, following
-from enbanc.forest.work import ABSENT, ADD, ADVANCE, CLOSE, DROP, STAND_IN, FollowUp, Open, Tagged, Work
+from enbanc.forest.trees import NONE, following, may_be_coarse
+from enbanc.forest.work import (
+    ABSENT,
+    ADD,
+    ADVANCE,
+    CLOSE,
+    DROP,
+    REFINE,
+    STAND_IN,
+    FollowUp,
+    Open,
+    Tagged,
+    Work,
+)
 from enbanc.jit import kernel, lean_kernel
 
 
@@ -20,7 +33,7 @@ class Contents(NamedTuple):
     """What a mirror held after the last flush. Servers with equal contents can be sent the same bytes."""
 
     nodes: bytes = b""
-    """A flag for each node."""
+    """For each node: 0 if the mirror lacks it, 2 if it must give a fine list there, and otherwise 1."""
     roots: bytes = b""
     """For each slot, its root plus one, or 0 if the mirror does not hold it."""
 
@@ -32,6 +45,8 @@ class Order(NamedTuple):
     """One for each slot."""
     price: float
     sources: bytes = b""
+    compared: bytes = b""
+    """For each slot, whether its lists are compared with a twin's. Coarse ones would blunt that."""
 
 
 class Update(NamedTuple):
@@ -56,7 +71,7 @@ def _replay(nodes: Records, journal: I64, had: U8, roots: I64, edits: I64) -> in
     for row in range(len(journal)):
         kind, node = journal[row, 0], journal[row, 1]
         slot = nodes[node]["slot"]
-        if kind == ADD or roots[slot] == NONE:
+        if kind in (ADD, REFINE) or roots[slot] == NONE:
             continue
         if kind == ADVANCE:
             if not had[node]:
@@ -71,10 +86,18 @@ def _replay(nodes: Records, journal: I64, had: U8, roots: I64, edits: I64) -> in
 
 @kernel
 def _update(
-    nodes: Records, slots: Records, journal: I64, had: U8, roots: I64, roles: U8, worth: F32, price: float
+    nodes: Records,
+    slots: Records,
+    journal: I64,
+    had: U8,
+    roots: I64,
+    roles: U8,
+    compared: U8,
+    worth: F32,
+    price: float,
 ) -> tuple[I64, U8, I64]:
     """Returns the edits, the nodes that the mirror then has, and the slots to open. `roots` is updated."""
-    edits = np.empty((2 * len(journal) + len(nodes) + len(slots), 4), np.int64)
+    edits = np.empty((2 * len(journal) + 2 * len(nodes) + len(slots), 4), np.int64)
     has, opened = np.zeros(len(nodes), np.uint8), np.zeros(len(slots), np.bool_)
     count = _replay(nodes, journal, had, roots, edits)
     for slot in range(len(slots)):
@@ -83,14 +106,18 @@ def _update(
             if roots[slot] != NONE:
                 count, roots[slot] = _put(edits, count, CLOSE, root, 0, 0), NONE
             continue
-        opened[slot], roots[slot], has[root] = roots[slot] == NONE, root, 1
-        node = following(nodes, root, root)
+        opened[slot], roots[slot] = roots[slot] == NONE, root
+        has[root] = 2 if opened[slot] else max(had[root], 1)
+        scores, node = roles[slot] >= STAND_IN, root
+        refines = scores and may_be_coarse(slots[slot])
         while node != NONE:
             parent = nodes[node]["parent"]
-            if had[node]:
-                has[node] = 1
-            elif roles[slot] >= STAND_IN and has[parent] and (price == 0 or worth[node] >= price):
+            if node != root and had[node]:
+                has[node] = had[node]
+            elif node != root and scores and has[parent] and (price == 0 or worth[node] >= price):
                 count, has[node] = _put(edits, count, ADD, parent, node, nodes[node]["token"]), 1
+            if has[node] == 1 and refines and (compared[slot] or nodes[node]["level"] != COARSE):
+                count, has[node] = _put(edits, count, REFINE, node, 0, 0), 2
             node = following(nodes, root, node)
     return edits[:count], has, np.flatnonzero(opened)
 
@@ -119,9 +146,12 @@ class Updates:
         nodes, slots, roles = forest.nodes, forest.slots, np.frombuffer(order.roles, np.uint8)
         had = np.frombuffer(contents.nodes.ljust(len(nodes), b"\0"), np.uint8)
         roots = np.frombuffer(contents.roots.ljust(8 * len(slots), b"\0"), np.int64) - 1
+        compared = np.frombuffer(order.compared.ljust(len(slots), b"\0"), np.uint8)
         price = order.price if len(self._worth) == len(nodes) else 0.0
         retagged = [slot for slot in self._retagged if roots[slot] != NONE]
-        edits, has, opened = _update(nodes, slots, editor.journal, had, roots, roles, self._worth, price)
+        edits, has, opened = _update(
+            nodes, slots, editor.journal, had, roots, roles, compared, self._worth, price
+        )
         follow_ups = [
             FollowUp(node, int(nodes[node]["level"]), forest.named(node))
             for node in self._followed_up

@@ -9,6 +9,7 @@ import numpy as np
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guesses, new_hints, unguessed
 from enbanc.coordinator.policy.checking import Checker
+from enbanc.coordinator.policy.close_calls import close_calls
 from enbanc.coordinator.policy.copying import Indexes
 from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses, widened
 from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, survey
@@ -162,6 +163,8 @@ class Drafts:
             trees.nodes, trees.trunks, self._evidence, odds, shapes, self._tuning.keep
         )
         trees.drop(drops)
+        limits = self._tuning.close_missing, self._tuning.close_ratio, self._tuning.close_chance
+        trees.refine(close_calls(trees.nodes, self._evidence, *map(float, limits)))
         tips = np.concatenate((tips, self._add(*shoots)))
         tips = tips[np.argsort(trees.nodes.slot[tips], kind="stable")]
         while len(tips):

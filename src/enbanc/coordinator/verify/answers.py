@@ -9,18 +9,29 @@ from typing import NamedTuple
 
 import numpy as np
 
-from enbanc.coordinator.trees import Editor, Trees
+from enbanc.coordinator.trees import FORMERS, Editor, Trees
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
 from enbanc.decoding.arrays import I32, I64, Flags, Records
+from enbanc.decoding.coarse import COARSE, DROPPED, FINE
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.noise import mix
 from enbanc.decoding.proof import well_formed, within
 from enbanc.domain.roster import Roster
 from enbanc.forest.errors import ProtocolError
-from enbanc.forest.scores import CAPPED, DIGEST_MASK, MODEL_FAILED, SCORED, Columns, Head, decode, model_tag
-from enbanc.forest.trees import asked
+from enbanc.forest.scores import (
+    CAPPED,
+    MODEL_FAILED,
+    SCORED,
+    Columns,
+    Head,
+    Refinement,
+    decode,
+    model_tag,
+    sealed,
+)
+from enbanc.forest.trees import asked, may_be_coarse
 from enbanc.forest.work import MAX_NAMED
 from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
 
@@ -30,7 +41,12 @@ _INTERIM, _DECLINED, _STALE, _FAILED_HERE, _CONTRADICTS = range(-5, 0)
 An interim list may help a proof, but the firm still owes one. So it does if one server declines to give
 a list, and that is not the firm's last word. A model's failure is not, until `Answers.fail` says so.
 """
-_FAULTS = {1: "a list is not part of a distribution", 2: "a list does not answer what was asked"}
+_FAULTS = {
+    1: "a list is not part of a distribution",
+    2: "a list does not answer what was asked",
+    3: "the lists are for other prefixes",
+    4: "an answer is too late to be checked",
+}
 _AHEAD = 8
 _SPARE, _LEAST_ENTRIES = 4, 1 << 16
 """After a compaction there is room for this multiple of the entries that were kept, and this many more."""
@@ -44,12 +60,13 @@ class Taken(NamedTuple):
     scores: Columns
     first: Flags
     """For each list, whether it is the firm's first for a live node."""
+    refinement: Refinement | None
 
 
 class Filed(NamedTuple):
     """An answer that has entered the table."""
 
-    head: Head
+    serial: int
     scores: Columns
     decisive: bool
     """Whether any of its nodes now has every firm's list, or a refusal."""
@@ -70,7 +87,9 @@ def _answers_the_question(scores: Columns, index: int, slot: np.void, cap: int, 
         scores.levels[index],
         scores.remarks[index]["missing"],
     )
-    if count > min(asked(slot, level) + MAX_NAMED * (level > 1), cap):
+    if count > min(asked(slot, level) + MAX_NAMED * (level > FINE), cap):
+        return False
+    if level == COARSE and not may_be_coarse(slot):
         return False
     if slot["reach"]:
         return bool(0 <= missing < WHOLE)
@@ -87,21 +106,36 @@ def _agrees(scores: Columns, index: int, entries: I64, cell: np.void, trees: Tre
     old, new = entries[cell["start"] :][: cell["count"]], listed[ends[index] : ends[index + 1]]
     if cell["missing"] != scores.remarks[index]["missing"]:
         return False
-    if len(old) == len(new) and cell["level"] == scores.levels[index] == 1:
+    if len(old) == len(new) and cell["level"] == scores.levels[index] == FINE:
         for at in range(len(old)):
             if old[at] != new[at]:
                 return False
         return bool(cell["cutoff"] == cutoffs[index])
     node, penalty = trees.nodes[scores.nodes[index]], penalty_at(trees, scores.nodes[index])
     key, heat = mix(trees.slots[node["slot"]]["key"], node["size"]), trees.slots[node["slot"]]["heat"]
-    fits = within(old, new, cutoffs[index], key, heat, penalty)
-    return fits and within(new, old, cell["cutoff"], key, heat, penalty)
+    ignored = DROPPED * (min(cell["level"], scores.levels[index]) == COARSE)
+    fits = within(old, new, cutoffs[index], ignored, key, heat, penalty)
+    return fits and within(new, old, cell["cutoff"], ignored, key, heat, penalty)
 
 
 @inline_kernel
 def _is_stale(trees: Trees, number: int, serial: int) -> bool:
     """Whether the node that an answer to that work meant is gone."""
     return bool(trees.nodes[number]["size"] == 0 or trees.marks[number]["born"] > serial)
+
+
+@inline_kernel
+def _digest_then(trees: Trees, number: int, serial: int) -> tuple[int, bool]:
+    """Of the last node with that number as of that work, and whether it is still remembered."""
+    born, digest, earlier = (
+        trees.marks[number]["born"],
+        trees.nodes[number]["digest"],
+        trees.marks[number]["former"],
+    )
+    while born > serial and earlier > max(trees.cursor[0]["formers"] - FORMERS, 0):
+        former = trees.formers[earlier % FORMERS]
+        born, digest, earlier = former["born"], former["digest"], former["former"]
+    return digest, born <= serial
 
 
 @lean_kernel
@@ -115,26 +149,32 @@ def _check(
     banned: I32,
     first: Flags,
 ) -> int:
-    """Returns the answer's fault, or else 0, and then its firm counts among its nodes' guides."""
+    """Returns the lists' fault, or else 0. Those that have a flag in `first` then guide their nodes."""
     if not well_formed(scores.lists, size, banned):
         return 1
-    for index, number in enumerate(scores.nodes):
+    seal = 0
+    for number in scores.nodes:
         if not 0 <= number < len(trees.nodes):
             return 2
         # One firm's cells lie a row apart, so none is in the processor's cache.
         prefetch(trees.cells, number * trees.cells.shape[1] + firm)
+        digest, is_known = _digest_then(trees, number, serial)
+        if not is_known:
+            return 4
+        seal = sealed(seal, number, digest)
+    if seal != scores.seal:
+        return 3
+    for index, number in enumerate(scores.nodes):
         if _is_stale(trees, number, serial):
             continue
         node, slot = trees.nodes[number], trees.slots[trees.nodes[number]["slot"]]
-        if node["digest"] & DIGEST_MASK != scores.digests[index] or scores.levels[index] > node["level"]:
+        if scores.levels[index] > max(node["level"], FINE):
             return 2
-        first[index] = scores.remarks[index]["outcome"] == SCORED
-        if first[index] and not _answers_the_question(
-            scores, index, slot, caps[slot["audit"]], size - len(banned)
-        ):
+        answers = _answers_the_question(scores, index, slot, caps[slot["audit"]], size - len(banned))
+        if scores.remarks[index]["outcome"] == SCORED and not answers:
             return 2
-    for index, number in enumerate(scores.nodes):
-        if first[index]:
+    for index, number in enumerate(scores.nodes[: len(first)]):
+        if scores.remarks[index]["outcome"] == SCORED and not _is_stale(trees, number, serial):
             cell = trees.cells[number, firm]
             first[index], cell["guided"] = not cell["guided"], 1
             trees.marks[number]["guides"] += first[index]
@@ -158,13 +198,13 @@ def _classify(
             kinds[index] = _STALE
             continue
         node, cell, outcome = trees.nodes[number], trees.cells[number, firm], scores.remarks[index]["outcome"]
-        final = scores.levels[index] == node["level"] and not outranked[trees.slots[node["slot"]]["audit"]]
+        final = scores.levels[index] >= node["level"] and not outranked[trees.slots[node["slot"]]["audit"]]
         if outcome != SCORED:
             kinds[index] = _DECLINED if not final else WITHHOLD if outcome == CAPPED else _FAILED_HERE
         elif cell["count"] >= 0 and not _agrees(scores, index, entries, cell, trees):
             kinds[index] = _CONTRADICTS
         else:
-            kinds[index] = LIST if final or node["level"] == 1 else _INTERIM
+            kinds[index] = LIST if final or node["level"] <= min(scores.levels[index], FINE) else _INTERIM
 
 
 @lean_kernel
@@ -256,49 +296,54 @@ class Answers:
 
         Returns None if it is for a mirror that has been replaced.
         """
-        head, scores = decode(payload)
+        head, scores, refinement = decode(payload)
         if head.mirror in server.former_mirrors:
             return None
         if head.model != self._models[server.firm]:
             raise ProtocolError("the answer is from another model")
-        if (head.mirror, head.number) != (
-            server.mirror,
-            server.answers + 1,
-        ) or head.serial >= self._editor.serial:
+        in_order = head.serial <= (refinement or head).serial < self._editor.serial
+        if (head.mirror, head.number) != (server.mirror, server.answers + 1) or not in_order:
             raise ProtocolError(f"answer {head.number} is out of order, or for another connection")
-        first, limits = np.zeros(len(scores.nodes), np.bool_), (server.caps, self._size, self._banned)
-        if len(first) and (
-            fault := _check(self._editor.trees(), scores, head.serial, server.firm, *limits, first)
-        ):
-            raise ProtocolError(_FAULTS[fault])
+        first = np.zeros(len(scores.nodes), np.bool_)
+        if refinement:
+            self._check(server, *refinement, first[:0])
+            self._counters["refined"] += len(refinement.scores.nodes)
+        if len(first):
+            self._check(server, head.serial, scores, first)
         server.answers = head.number
         self._counters["lists"] += len(first)
-        self._counters["entries"] += len(scores.lists.entries)
-        return Taken(head, scores, first)
+        return Taken(head, scores, first, refinement)
 
     def file(self, server: Server, taken: Taken, servers: Iterable[Server]) -> Iterator[Filed]:
-        """File what `taken` vouches for: the server's answer before it, and itself unless it is unproven."""
-        earlier, server.unproven = server.unproven, taken[:2] if taken.head.unproven else None
-        if earlier:
-            yield self._file(server, *earlier, server.outranked(servers))
-        if len(taken.first) and not taken.head.unproven:
-            yield self._file(server, taken.head, taken.scores, server.outranked(servers))
+        """File what `taken` vouches for: the answer before it, itself unless unproven, and its refinement."""
+        own = (taken.head.serial, taken.scores) if len(taken.first) else None
+        earlier, server.unproven = server.unproven, own if taken.head.unproven else None
+        for each in earlier, None if taken.head.unproven else own, taken.refinement:
+            if each:
+                yield self._file(server, *each, server.outranked(servers))
 
-    def _file(self, server: Server, head: Head, scores: Columns, outranked: tuple[bool, bool]) -> Filed:
+    def _check(self, server: Server, serial: int, scores: Columns, first: Flags) -> None:
+        limits = server.caps, self._size, self._banned
+        if fault := _check(self._editor.trees(), scores, serial, server.firm, *limits, first):
+            raise ProtocolError(_FAULTS[fault])
+        self._counters["entries"] += len(scores.lists.entries)
+
+    def _file(self, server: Server, serial: int, scores: Columns, outranked: tuple[bool, bool]) -> Filed:
         editor, total, kinds = self._editor, len(scores.lists.entries), np.empty(len(scores.nodes), np.int64)
         if self._end + total >= len(self.entries):
             self.entries, self._end = _compact(editor.forest.nodes, editor.cells, self.entries, total)
         start, self._end = self._end, self._end + total
-        sender = server.firm, server.server, head.serial
+        sender = server.firm, server.server, serial
         decisive, stale, amiss = _enter(editor.trees(), self.entries, start, scores, sender, outranked, kinds)
         self._counters["stale"] += stale
         if not (amiss or any(outranked)):
-            return Filed(head, scores, decisive, _NO_NODES, _NO_NODES, [])
+            return Filed(serial, scores, decisive, _NO_NODES, _NO_NODES, [])
         slots = editor.forest.nodes["slot"][scores.nodes]
-        referred = slots[(kinds == _INTERIM) | (kinds == _DECLINED)].tolist() if any(outranked) else []
+        unpaid = ((kinds == _INTERIM) | (kinds == _DECLINED)) & (scores.levels != COARSE)  # No cap cut those.
+        referred = slots[unpaid].tolist() if any(outranked) else []
         contradicted = scores.nodes[kinds == _CONTRADICTS]
         failed = scores.nodes[(kinds != _STALE) & (scores.remarks["outcome"] == MODEL_FAILED)]
-        return Filed(head, scores, decisive, contradicted, failed, list(set(referred)))
+        return Filed(serial, scores, decisive, contradicted, failed, list(set(referred)))
 
     def fail(self, node: int, firm: int) -> None:
         """None of the firm's servers can score a node."""
@@ -307,7 +352,7 @@ class Answers:
     def make_do(self, node: int, firm: int) -> bool:
         """Take an interim list for the firm's answer, if there is one for the node's latest question."""
         cell = self._editor.cells[node, firm]
-        if found := bool(cell["count"] >= 0 and cell["level"] == self._editor.forest.nodes[node]["level"]):
+        if found := bool(cell["count"] >= 0 and cell["level"] >= self._editor.forest.nodes[node]["level"]):
             self._editor.marks[node]["news"] = 1
             self._move(node, firm, LIST)
         return found

@@ -1,12 +1,13 @@
-"""Asks the firms for more where their lists prove nothing: longer lists, and the tokens in contention."""
+"""Asks for more where the firms' lists prove nothing: fine lists, then longer ones and named tokens."""
 
 import numpy as np
 
-from enbanc.coordinator.trees import Editor, Trees
+from enbanc.coordinator.trees import Editor, Trees, refine
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.states import FOLLOW_UP, move
 from enbanc.decoding.arrays import I64
 from enbanc.decoding.blend import Blend
+from enbanc.decoding.coarse import COARSE, FINE
 from enbanc.decoding.proof import contenders
 from enbanc.forest.trees import NONE
 from enbanc.forest.work import FOLLOW_UPS, LEVELS, MAX_NAMED, FollowUp
@@ -35,16 +36,27 @@ def _prepare(trees: Trees, blend: Blend, entries: I64, numbers: I64, named: I64)
             move(cell, mark, FOLLOW_UP)
 
 
+@lean_kernel
+def _refine_coarse(trees: Trees) -> None:
+    for number, mark in enumerate(trees.marks):
+        if mark["verdict"] == INCONCLUSIVE and trees.nodes[number]["size"]:
+            for cell in trees.cells[number]:
+                if cell["level"] == COARSE == trees.nodes[number]["level"]:
+                    refine(trees, number)
+                    break
+
+
 def follow_up(editor: Editor, blend: Blend, entries: I64) -> None:
     """Put the next question to every inconclusive node, be it a root or a draft.
 
     An answer replaces the one before, so each follow-up names again what the earlier ones named.
     """
+    _refine_coarse(editor.trees())
     numbers = _due(editor)
     found = np.full((len(numbers), MAX_NAMED), NONE, np.int64)
     _prepare(editor.trees(), blend, entries, numbers, found)
     for number, tokens in zip(numbers.tolist(), found.tolist(), strict=True):
-        level = int(editor.forest.nodes[number]["level"]) + 1
+        level = max(int(editor.forest.nodes[number]["level"]), FINE) + 1
         named = dict.fromkeys([*editor.forest.named(number), *tokens])
         named.pop(NONE, None)
         editor.follow_up(FollowUp(number, level, list(named)[: FOLLOW_UPS[level - 2][1]]))

@@ -14,6 +14,7 @@ from enbanc.coordinator.verify.answers import Filed
 from enbanc.coordinator.verify.events import Dispute, Evidence
 from enbanc.coordinator.verify.servers import Server
 from enbanc.decoding.arrays import I64, Records, token_array
+from enbanc.decoding.coarse import COARSE, FINE, floored
 from enbanc.decoding.noise import mix
 from enbanc.forest.arena import grown
 from enbanc.forest.scores import SCORED, Columns
@@ -25,8 +26,17 @@ _KEPT_S = 60.0
 """So many of the latest decided positions are remembered, and for so long."""
 _POSITION = np.dtype([("born", np.int64), ("ended", np.int64), ("earlier", np.int64)])
 """The serials of the works that made and ended its node, and the last position that had that node before."""
-_LIST = np.dtype([("digest", np.int64), ("bits", np.int64), ("count", np.int32), ("server", np.int32)])
-"""The count is -1 for the answer to a follow-up, which may differ between sound servers."""
+_LIST = np.dtype(
+    [
+        ("digest", np.int64, 2),
+        ("bits", np.int64, 2),
+        ("count", np.int32),
+        ("server", np.int16),
+        ("level", np.int16),
+    ]
+)
+"""The first two are by level, since a fine list is compared with a coarse one as if it were coarse too.
+Answers to follow-ups may differ between sound servers."""
 
 
 class _Run(NamedTuple):
@@ -39,22 +49,22 @@ class _Run(NamedTuple):
 
 
 @inline_kernel
-def _summary(entries: I64) -> tuple[int, int]:
+def _summary(entries: I64, level: int) -> tuple[int, int]:
     """A digest of the list, and a number in which each entry sets one bit."""
     digest = bits = 0
     for entry in entries:
-        mixed = mix(0, entry)
+        mixed = mix(0, floored(entry) if level == COARSE else entry)
         digest, bits = digest ^ mixed, bits | 1 << (mixed & 63)
     return digest, bits
 
 
 @inline_kernel
-def _agrees(old: np.void, new: I64) -> bool:
+def _agrees(old: np.void, new: I64, level: int) -> bool:
     """Sound lists are heads of one ranking, so the longer has every entry of the shorter."""
-    digest, bits = _summary(new)
+    digest, bits = _summary(new, level)
     if len(new) == old["count"]:
-        return bool(digest == old["digest"])
-    return bool(bits | old["bits"] == (bits if len(new) > old["count"] else old["bits"]))
+        return bool(digest == old["digest"][level])
+    return bool(bits | old["bits"][level] == (bits if len(new) > old["count"] else old["bits"][level]))
 
 
 @lean_kernel
@@ -74,8 +84,11 @@ def _note(
         latest[node] = number
         for firm, cell in enumerate(cells[node]):
             own = lists[number % _POSITIONS, firm]
-            own["count"], own["server"] = cell["count"] if cell["level"] == 1 else -1, cell["server"]
-            own["digest"], own["bits"] = _summary(entries[cell["start"] :][: max(own["count"], 0)])
+            own["count"], own["server"], own["level"] = cell["count"], cell["server"], cell["level"]
+            for level in range(cell["level"] + 1 if cell["level"] <= FINE else 0):
+                own["digest"][level], own["bits"][level] = _summary(
+                    entries[cell["start"] :][: cell["count"]], level
+                )
 
 
 @lean_kernel
@@ -90,8 +103,9 @@ def _contradicted(
             number = positions[number % _POSITIONS]["earlier"]
         if number >= oldest and serial < positions[number % _POSITIONS]["ended"]:
             old, new = lists[number % _POSITIONS, firm], entries[ends[index] : ends[index + 1]]
-            alike = scores.levels[index] == 1 and scores.remarks[index]["outcome"] == SCORED
-            if alike and old["count"] >= 0 and not _agrees(old, new):
+            level = scores.levels[index]
+            alike = max(level, old["level"]) <= FINE and scores.remarks[index]["outcome"] == SCORED
+            if alike and not _agrees(old, new, min(level, old["level"])):
                 return int(number)
     return 0
 
@@ -126,7 +140,7 @@ class Latecomers:
 
     def disputes(self, server: Server, filed: Filed) -> dict[Dispute, Evidence]:
         oldest = max(self._runs[0].first, self._next - _POSITIONS) if self._runs else self._next
-        if not (number := _contradicted(self._kept, oldest, filed.scores, filed.head.serial, server.firm)):
+        if not (number := _contradicted(self._kept, oldest, filed.scores, filed.serial, server.firm)):
             return {}
         run = next(run for run in reversed(self._runs) if run.first <= number)
         rival = int(self._lists[number % _POSITIONS, server.firm]["server"])

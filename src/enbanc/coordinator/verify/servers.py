@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from enbanc.forest.scores import Columns, Head
+from enbanc.forest.scores import Columns
 
 Caps = tuple[int, int]
 """The most distinct tokens that a server discloses at one position: to a session, and to an audit."""
@@ -22,8 +22,8 @@ class Server:
     mirror: int = field(default_factory=lambda: secrets.randbits(63))
     answers: int = 0
     """How many answers have come from this mirror."""
-    unproven: tuple[Head, Columns] | None = None
-    """Its last answer, if that awaits the next. It is lost with the mirror, and then never counts."""
+    unproven: tuple[int, Columns] | None = None
+    """The serial and lists of its last answer, if that awaits the next. They are lost with the mirror."""
     former_mirrors: frozenset[int] = frozenset()
     """Earlier mirrors on the same connection, whose last answers may still be on their way."""
 

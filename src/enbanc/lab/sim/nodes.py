@@ -50,8 +50,11 @@ class Costs:
     """Sockets, TLS and the link emulator's timers, each way."""
     submit: float = 10e-3
     commit: float = 10e-3
-    list_bytes: int = 36
-    frame_bytes: int = 80
+    id_bytes: int = 1
+    """What a real token's id takes beyond a recording's."""
+    frame_bytes: int = 27
+    list_bytes: int = 12
+    """For the roofline: a coarse list, with its share of the fine ones and of the answer's head."""
 
 
 class Link:
@@ -244,12 +247,13 @@ class Server:
     def _charge(self, work: Pass) -> tuple[float, int]:
         """Add a pass to the totals. Returns how long it lasts, and how many `Pacer` would charge."""
         firm, probe = self._firm, self._due
-        passes = 1 + (work.read > 0 and not work.scored)
+        passes = int(work.tokens > 0)
         if work.scored:
             self._due = FULL if work.afterwards else SHORT
         elif work.read or work.chores or work.afterwards or probe:
             probe, self._due = FULL if work.afterwards or probe is FULL else SHORT, None
             self.totals["probes"] += 1
+            passes += 1
         token_s, pairs_s = firm.position_us / 1e6, work.pairs * firm.pair_ns / 1e9
         parts = {
             "fixed_s": passes * firm.pass_ms / 1e3 + (probe.tokens if probe else 0) * token_s,
@@ -259,7 +263,7 @@ class Server:
             "restored_s": work.restored * firm.restore_us / 1e6,
         }
         parts["overrun_s"] = max(
-            self._costs.passing + work.scored * self._costs.scored - sum(parts.values()), 0
+            self._costs.passing * (passes > 0) + work.scored * self._costs.scored - sum(parts.values()), 0
         )
         for name, amount in {**parts, "passes": passes, "scored": work.scored, "read": work.read}.items():
             self.totals[name] += amount
@@ -272,8 +276,8 @@ class Server:
         if self._frozen_s > frozen_s:
             self._time.at(self._time.now + self._frozen_s - frozen_s, self._end, work, self._frozen_s, 0)
             return
-        for answer in work.run():
-            size = self._costs.frame_bytes + answer.lists * self._costs.list_bytes
+        for answer in work.finish(work.run()):
+            size = self._costs.frame_bytes + len(answer.payload) + answer.entries * self._costs.id_bytes
             self.up.send(size, self.coordinators[answer.feed].hear, self._link, answer.payload)
         self.scorer.exchange.end_packing(proven=not self._due)
         self._time.at(self._time.now + self._costs.between_passes, self._rest)

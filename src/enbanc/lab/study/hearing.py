@@ -67,7 +67,7 @@ def hear(
                 follow_ups.update(question.level for question in Work.decode(payload).follow_ups)
         for firm, scorer in enumerate(scorers):
             if rng.random() >= lateness and (work := scorer.next_pass()):
-                for answer in work.run():
+                for answer in work.finish(work.run()):
                     uploaded += len(answer.payload)
                     engine.receive(firm, answer.payload, now)
     return Hearing(outputs, engine.counters, uploaded, follow_ups, failed)
