@@ -8,13 +8,19 @@ import pytest
 from enbanc.coordinator.placement import homes
 from enbanc.coordinator.placement.homes import FEWEST_SESSIONS
 from enbanc.domain.settings import Settings
-from enbanc.forest.work import STAND_IN, STANDBY, Work
+from enbanc.forest.work import STAND_IN, STANDBY
 from enbanc.tuning import Tuning
 from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 
 PROMPT = [1, 7, 9]
+
+
+def roles_after(rig, link, sends):
+    for payload in (payload for to, payload in sends if to == link):
+        rig.scorers[link].receive(0, payload)
+    return rig.scorers[link]._mirrors[0].roles.tolist()
 
 
 class Busy(Rig):
@@ -106,15 +112,16 @@ def test_taking_over_does_not_wait_for_the_prompts_that_are_queued(monkeypatch):
 
 def test_the_engine_asks_to_be_woken_when_a_server_would_be_late_and_then_deals_again():
     rig = Busy()
-    sends, now = [(1, payload) for payload in rig.down[1]], rig.now + rig.answer_s
+    now = rig.now + rig.answer_s
     for link in (1, 2, 3):
         rig.score(link)
         rig.deliver(link)
+    assert roles_after(rig, 1, []).count(STANDBY) == 9
+    sends = []
     while now is not None:  # nothing more is heard, so only its own alarms move the engine
         step = rig.engine.step(now)
         now, sends = step.wake_at, sends + step.sends
-    spared = [Work.decode(payload).roles.count(STANDBY) for link, payload in sends if link == 1]
-    assert (spared[0], spared[-1]) == (9, 0)
+    assert roles_after(rig, 1, sends).count(STANDBY) == 0
 
 
 def test_a_server_that_returns_with_an_empty_cache_gets_no_share_until_it_has_read_everything(monkeypatch):
@@ -175,7 +182,7 @@ def test_the_engine_wakes_to_deal_again_when_every_server_has_answered_and_nothi
     assert rig.engine.sessions == 2
     due_at = rig.engine.owed_since(0) + Tuning().overdue_server_s
     assert rig.engine.step(rig.now).wake_at == due_at
-    assert set(Work.decode(dict(rig.engine.step(due_at).sends)[1]).roles) - {0} == {STAND_IN}
+    assert set(roles_after(rig, 1, rig.engine.step(due_at).sends)) - {0} == {STAND_IN}
 
 
 class FourTokens(MadeUp):

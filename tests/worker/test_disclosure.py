@@ -21,7 +21,7 @@ def ask(scorer, terms, follow_ups=()):
     """Connect anew, and return the answer for one position."""
     scorer.attach(0, Hostile(0, "tied", SIZE))
     opening = Open.of(0, 0, terms, np.array([1, 7]))
-    scorer.receive(0, Work(0, 1, 1, 1, [opening], b"", follow_ups=list(follow_ups)).encode())
+    scorer.receive(0, Work(0, 1, 1, 1, [opening], follow_ups=list(follow_ups)).encode())
     (answer,) = scorer.next_pass().run()
     scorer.detach(0)
     return scores.decode(answer.payload)[1]

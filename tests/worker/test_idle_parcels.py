@@ -106,7 +106,7 @@ async def test_nothing_is_taken_from_an_accused_twin_or_one_that_has_not_heard(
     its, own = (mirror_of(model, at, 1, 100) for at in range(2))
     giver, taker, uplink = Exchange({0: its}, Tuning()), worker.scorer.exchange, Uplink(worker)
     worker.scorer._mirrors[0], worker.routes[0], its.forest.slots["read"] = own, (uplink, 1, "m"), 99
-    own.sources = np.frombuffer(bytes([1]), np.uint8)
+    own.sources = np.ones(1, np.uint8)
     giver.link(3)
     taker.link(1)
     taker.take(now := time.monotonic(), 1)

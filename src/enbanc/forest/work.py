@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
-from enbanc.decoding.arrays import F64, I64, U8
+from enbanc.decoding.arrays import F64, I64
 from enbanc.decoding.blend import EXACT, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.forest import varint
@@ -43,6 +43,7 @@ LEVELS = 1 + len(FOLLOW_UPS)
 
 MAX_NODES = 1 << 21
 MAX_SLOTS = 1 << 17
+MAX_EDITS = 16 * MAX_NODES
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Int64 = Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
@@ -107,6 +108,16 @@ class FollowUp(msgspec.Struct, frozen=True, array_like=True):
     """In order of importance, since a firm's cap may not cover them all."""
 
 
+class Edits(msgspec.Struct, frozen=True, array_like=True):
+    """As `forest/changes.py` packs them."""
+
+    count: Annotated[int, Meta(ge=1, le=MAX_EDITS)]
+    named: Count
+    added: Count
+    """How many of them name their node, and how many add one."""
+    data: bytes
+
+
 class Work(msgspec.Struct, frozen=True, array_like=True):
     """One step's changes, or with `mirror` a snapshot that starts a mirror afresh.
 
@@ -119,10 +130,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     nodes: Annotated[int, Meta(ge=0, le=MAX_NODES)]
     slots: Annotated[int, Meta(ge=0, le=MAX_SLOTS)]
     opens: list[Open]
-    edits: bytes
+    edits: Edits | None = None
     follow_ups: list[FollowUp] = []
     roles: bytes = b""
-    """For each slot, this server's role. Empty if it is the home of all."""
+    """The changes to this server's role in each slot. Until it is told otherwise, it is the home."""
     awaited: bool = False
     """Whether the sender waits for an answer, even one with no lists."""
     urgencies: bytes = b""
@@ -132,7 +143,7 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     skipped: Annotated[int, Meta(ge=0)] = 0
     """How many serials since this mirror's last were never sent to it. Any other gap is a lost message."""
     sources: bytes = b""
-    """For each slot, the twin from which to take its states, or `NO_SOURCE`. Empty if there is none."""
+    """The changes to the twin from which each slot's states are taken, which at first is `NO_SOURCE`."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -143,13 +154,6 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
             return _DECODER.decode(payload)
         except (msgspec.DecodeError, RecursionError) as error:
             raise ProtocolError(f"malformed work: {error}") from None
-
-
-def unpack_roles(packed: bytes, slots: int, usual: int = HOME) -> U8:
-    """Or sources."""
-    if packed and len(packed) != slots:
-        raise ProtocolError("the roles are not one for each slot")
-    return np.frombuffer(packed or bytes([usual]) * slots, np.uint8)
 
 
 def pack_urgencies(urgencies: F64) -> bytes:

@@ -12,10 +12,11 @@ from enbanc.decoding.arrays import F64, I32, I64, U8, Flags, Records
 from enbanc.decoding.coarse import FINE
 from enbanc.forest import varint
 from enbanc.forest.arena import grown
+from enbanc.forest.changes import unpack_edits, with_changes
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.scores import Head, Refinement, model_tag
 from enbanc.forest.trees import NONE, Forest, following
-from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_roles, unpack_urgencies
+from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_urgencies
 from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
 from enbanc.wire.leases import DRAFTS
@@ -159,7 +160,8 @@ class Mirror:
         self.forest = Forest()
         self.mine: Flags = np.zeros(0, np.bool_)
         """The slots whose trees this server scores. Of the others it scores only a first token."""
-        self.sources: U8 = unpack_roles(b"", 0)
+        self.roles: U8 = np.zeros(0, np.uint8)
+        self.sources: U8 = np.zeros(0, np.uint8)
         self.books: Records = np.zeros(0, BOOK)
         self.waits: Flags = np.zeros(0, np.bool_)
         """The slots whose states are to come from a twin. They are neither read nor scored."""
@@ -199,8 +201,8 @@ class Mirror:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
         self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
-        roles = unpack_roles(work.roles, len(self.forest.slots))
-        self.sources = unpack_roles(work.sources, len(roles), NO_SOURCE)
+        self.roles = roles = with_changes(self.roles, work.roles, len(self.forest.slots), HOME)
+        self.sources = with_changes(self.sources, work.sources, len(roles), NO_SOURCE)
         if len(roles) > len(self.books):
             columns = self.books, self.waits, self.parked, self.clocks
             self.books, self.waits, self.parked, self.clocks = (grown(each, len(roles)) for each in columns)
@@ -209,10 +211,7 @@ class Mirror:
             self.books[opening.slot], self.waits[opening.slot] = BLANK, False
             self.clocks[opening.slot] = np.nan
             self.forest.slots["opened"][opening.slot] = opening.new
-        numbers = varint.unpack(work.edits)
-        if len(numbers) % 4:
-            raise ProtocolError("an edit is cut short")
-        edits = numbers.reshape(-1, 4)
+        edits = unpack_edits(work.edits)
         self._check(_highest_added(edits))
         kept = self.forest.slots["read"][self.parked] if self._has_parked else None
         self.forest.edit(edits)

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from enbanc.decoding.batches import merged
 from enbanc.decoding.blend import UNIFORM
+from enbanc.forest.changes import pack_edits
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.trees import Forest
-from enbanc.forest.work import Terms, Work
+from enbanc.forest.work import REFINE, Terms, Work
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
@@ -189,7 +190,9 @@ def warm() -> None:
     Mirror(FlatModel(), 0, 0).ready(1)
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())
-    scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], b"").encode())
+    scorer.receive(
+        0, Work(0, 0, 1, 1, [forest.opening(0)], pack_edits(np.array([[REFINE, 0, 0, 0]]))).encode()
+    )
     if work := scorer.next_pass():
         list(work.finish(work.run()))
         work.shares[0].mirror.fine_lists.take(forest.nodes, 0)

@@ -308,7 +308,7 @@ class Dispatch:
                     updates,
                     Order(roles[firm, number].tobytes(), held.source.price, told, compared[firm]),
                 )
-                changed = changed or held.roles != (update.work.roles, told) or not update.is_empty
+                changed = changed or held.roles != (update.order.roles, told) or not update.is_empty
                 due.append((not working[firm][number], -(held.source.quickest_s or 0), link, update, holds))
         if not changed:
             return []
@@ -321,7 +321,7 @@ class Dispatch:
             doubted = held.health >= Health.STALLED or held.silent_since < math.inf
             needed = holds and not (rests and held.head.warm)
             asks = (awaited and needed) or (doubted and held.source.lag.oldest[1] == math.inf)
-            held.outbox.waiting.append(update.work)
+            held.outbox.waiting.append(update)
             if rests and holds and not (held.works or asks or update.work.opens or mirror is not None):
                 self.copies_at = min(self.copies_at, self._now + self._tuning.copies_every_s)
             else:
@@ -329,7 +329,7 @@ class Dispatch:
                 sends += [(link, payload) for payload in emptied]
             if mirror is not None or (held.holds and not (held.works or rests)):
                 held.heard_at = self._now
-            held.contents, held.roles = update.contents, (update.work.roles, update.work.sources)
+            held.contents, held.roles = update.contents, (update.order.roles, update.order.sources)
             held.holds, held.works = holds, not rests
             if asks:
                 held.source.lag.asked(editor.serial, self._now)

@@ -11,7 +11,6 @@ import numpy as np
 from enbanc.coordinator.trees import Editor
 from enbanc.decoding.arrays import F32, I64, U8, Records
 from enbanc.decoding.coarse import COARSE
-from enbanc.forest import varint
 from enbanc.forest.trees import NONE, following, may_be_coarse
 from enbanc.forest.work import (
     ABSENT,
@@ -51,11 +50,14 @@ class Order(NamedTuple):
 
 class Update(NamedTuple):
     contents: Contents
+    order: Order
+    edits: I64
     work: Work
+    """Without its edits, roles and sources, which are packed only as it goes."""
 
     @property
     def is_empty(self) -> bool:
-        return not (self.work.edits or self.work.opens or self.work.follow_ups or self.work.tags)
+        return not (len(self.edits) or self.work.opens or self.work.follow_ups or self.work.tags)
 
 
 @lean_kernel
@@ -159,9 +161,8 @@ class Updates:
         ]
         opens = [self._opening(slot) for slot in opened.tolist()]
         tags = [self._tags[slot] for slot in (*retagged, *opened.tolist()) if slot in self._tags]
-        changes = opens, varint.pack(edits), follow_ups, order.roles
-        work = Work(editor.serial, None, len(nodes), len(slots), *changes, tags=tags, sources=order.sources)
-        return Update(Contents(has.tobytes(), (roots + 1).tobytes()), work)
+        work = Work(editor.serial, None, len(nodes), len(slots), opens, follow_ups=follow_ups, tags=tags)
+        return Update(Contents(has.tobytes(), (roots + 1).tobytes()), order, edits.copy(), work)
 
     def _opening(self, slot: int) -> Open:
         if slot not in self._opens:

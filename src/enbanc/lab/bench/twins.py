@@ -109,7 +109,7 @@ def mirror_of(model: Model, server: int, sessions: int, tokens: int) -> Mirror:
         mirror.forest.open(slot, slot, terms, np.arange(tokens) + slot)
     mirror.books = np.array([books.BLANK] * sessions, books.BOOK)
     mirror.mine, mirror.waits = np.zeros(sessions, np.bool_), np.zeros(sessions, np.bool_)
-    mirror.sources = np.frombuffer(bytes([0 if server else NO_SOURCE] * sessions), np.uint8)
+    mirror.sources = np.full(sessions, 0 if server else NO_SOURCE, np.uint8)
     return mirror
 
 
