@@ -15,7 +15,7 @@ from enbanc.lab.conditions import Conditions, firm_name
 from enbanc.lab.drafting import Drafting
 from enbanc.lab.home import Home
 from enbanc.lab.links.emulator import HOST, LinksConfig
-from enbanc.lab.manifest import write_json
+from enbanc.lab.manifest import settings_path, write_json
 from enbanc.lab.roll_outs import keep_rolled_out
 from enbanc.lab.supervisor import Node
 from enbanc.lab.topology import of_role, role_of, seat_of
@@ -86,7 +86,7 @@ class Layout:
         """Write these nodes' configurations."""
         names = list(names)
         for name in of_role("worker", names):
-            keep_rolled_out(self._home, seat_of(name)[0], self._settings(name))
+            keep_rolled_out(self._home, seat_of(name)[0], settings_path(self._home.root, name))
         configure = {
             "gateway": self._gateway,
             "coordinator": self._coordinator,
@@ -182,12 +182,8 @@ class Layout:
             stall_ms=firm.stall_ms,
         )
 
-    def _settings(self, name: str) -> Path:
-        """The file is outside the node's folder, so that wiping the folder loses only what a disk would."""
-        return self._home.root / "config" / f"{name.replace('/', '-')}.toml"
-
     def _node(self, name: str, config: Config) -> Node:
-        path, role = self._settings(name), role_of(name)
+        path, role = settings_path(self._home.root, name), role_of(name)
         write_private(path, config.toml().encode())
         command = ["store", "node"] if role == "store" else [role]
         return Node(
