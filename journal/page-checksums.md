@@ -41,7 +41,9 @@ The server's CPU time in µs for one append of three tokens, on PostgreSQL 15. E
 
 Dropping a column that was always NULL gained nothing that shows through the noise. The tail's SHA-256 did, since each append took it twice: once to check, and once to write. The last row was measured on a copy with just that change.
 
-## A wrong guess
+## Wrong guesses
+
+The source was expected to shrink. It lost 62 lines and gained 78: the migration must still verify and convert the stores that had those triggers, and SQLite needs the rest. What is simpler is PostgreSQL's schema, which now has one form where it had two.
 
 Checksums of pages were expected to make every repair easier. They make one harder: a flipped bit now costs a whole page, which only a superuser can make PostgreSQL skip. Before, a repair replaced the one row.
 The repair could copy the readable pages into a new table by itself. That was not built, since it would wipe the page on every standby, which may have its only good copy. The manual gives the superuser's commands, and the test runs them.
@@ -51,4 +53,4 @@ The repair could copy the readable pages into a new table by itself. That was no
 `test_a_server_without_checksums_of_its_pages_is_refused`, and tests/upgrade/test_page_checksums.py, in which 15a38c7f writes the store.
 `test_a_bit_that_flips_in_postgres_is_neither_served_nor_copied` now flips a value, a label, a key into its neighbour's, and an index. It replaces four tests of the server that is now refused.
 
-The testers' two scripts begin by setting up such a server, so they now end at the refusal.
+The testers' two scripts begin by setting up such a server, so they now end at the refusal. Copies that flip the same bits on a server with checksums pass: the check exits with 1, and no answer is wrong.
