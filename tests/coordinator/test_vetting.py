@@ -100,6 +100,32 @@ async def test_a_settled_dispute_that_a_server_still_holds_is_not_opened_again(c
     assert not (await standings.read()).disputes
 
 
+async def test_trust_ends_a_dispute_at_once_however_many_coordinators_found_it(court: Court) -> None:
+    """Each gives it a number of its own, and a server's tenure has room for only a few."""
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    held = tuple(Accused(0, number) for number in range(30))
+    server = await court.join(replace(HELLO, accused=held))
+    await until(lambda: SERVER in court.links.disputed)
+    await vetting.review()
+    await standings.settle(SERVER)
+    await vetting.review()
+    assert not court.links.disputed
+    assert {each.accused for each in await before(server, Serve) if isinstance(each, Settled)} == set(held)
+
+
+async def test_a_dispute_that_is_gone_from_the_store_unsettled_is_saved_again(court: Court) -> None:
+    """As when it is saved just after `settle` has read the earlier ones, and is deleted with them."""
+    standings, vetting = Standings(court.store), Vetting(court.store, court.links)
+    await before(await court.join(HELLO), Serve)
+    court.links.on_dispute({SERVER: "it disagreed"})
+    await vetting.review()
+    await court.store.registry.delete(f"standing/dispute/{SERVER}")
+    for _ in range(2):
+        await vetting.review()
+        assert SERVER in court.links.disputed
+    assert SERVER in (await standings.read()).disputes
+
+
 async def test_a_new_dispute_is_saved_by_one_that_missed_the_end_of_the_last(court: Court) -> None:
     standings, vetting = Standings(court.store), Vetting(court.store, court.links)
     await standings.dispute(SERVER, "it disagreed", 7)

@@ -79,11 +79,11 @@ class Vetting:
         earlier = [] if self.informed.is_set() else await self._standings.all_disputes()
         began = time.monotonic()
         stored = await self._standings.read(urgent=True)
+        await self._reconcile(stored)
         for server, tenure in (dict.fromkeys(links.tenures, Tenure()) | stored.tenures).items():
             links.note_tenure(server, tenure, began)
         for server, number in earlier:
             links.doubt(server.firm, [(server.number, number)])
-        self._reconcile(stored)
         links.suspend(self._reasons() | stored.disputes)
         links.vetted(began)
         self._read_at = began
@@ -137,15 +137,15 @@ class Vetting:
                 self._note(server, number, _HEARSAY)
         self._links.suspend(self._reasons() | self._links.disputed)
 
-    def _reconcile(self, stored: Standing) -> None:
+    async def _reconcile(self, stored: Standing) -> None:
         """A dispute that servers hold and the store does not is either settled, or was lost by a restore."""
         for server, tenure in stored.tenures.items():
             if tenure.disputes:
                 self._known[server].update(tenure.disputes)
-        for server, number in self._held - self._unsaved.keys():
-            if server in stored.disputes:
-                continue
-            if number in stored.tenures.get(server, Tenure()).disputes:
+        gone = {each for each in self._held - self._unsaved.keys() if each[0] not in stored.disputes}
+        settled = await self._standings.settled_among(gone) if gone else set()
+        for server, number in gone:
+            if (server, number) in settled:
                 self._held.remove((server, number))
                 self._tell(server.firm, Settled(Accused(server.number, number)))
             else:

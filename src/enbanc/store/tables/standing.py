@@ -102,6 +102,11 @@ class Standings:
                     found.append((ServerId(parts[1], int(parts[2]) % 256), int(parts[3]) % 2**63))
         return found
 
+    async def settled_among(self, disputes: set[tuple[ServerId, int]]) -> set[tuple[ServerId, int]]:
+        sql = f"SELECT name FROM documents WHERE name LIKE '{_SETTLED}%'"
+        names = {name for (name,) in await self._store.database.read_urgently(sql)}
+        return {(server, number) for server, number in disputes if f"{_SETTLED}{server}/{number}" in names}
+
     async def dispute(self, server: ServerId, reason: str, number: int, *, overrule: bool = True) -> None:
         """Nothing happens if the dispute with this `number` has been settled, however late this comes.
 
