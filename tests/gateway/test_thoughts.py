@@ -14,7 +14,7 @@ from typer.testing import CliRunner
 from enbanc.cli import batch, generate
 from enbanc.coordinator.audit.records import examine
 from tests.gateway.chats import MAY_THINK, THINKS, serve, stock_client, thinker
-from tests.gateway.rig import Rig, joined
+from tests.gateway.rig import DEADLINE_S, Rig, joined
 
 ASK = [{"role": "user", "content": "Draft a rent clause for Quillon Ltd"}]
 THOUGHT, CLAUSE = "They want rent.\n\nAsk Quillon Ltd", "Quillon Ltd shall pay."
@@ -135,6 +135,20 @@ async def test_a_thought_that_is_cut_off_is_no_clause(rig: Rig) -> None:
     assert message.reasoning_content and THOUGHT.startswith(message.reasoning_content)
     assert (response.output_text, response.status) == ("", "incomplete")
     assert response.output[0].content[0].text == message.reasoning_content
+
+
+@pytest.mark.parametrize(("url", "field"), [("/v1/chat/completions", "messages"), ("/v1/responses", "input")])
+async def test_a_stream_is_not_silent_during_a_hidden_thought(rig: Rig, url: str, field: str) -> None:
+    """A proxy would cut it off. Tokens keep coming here, far more often than heartbeats."""
+    user, encode = await rig.client("bea", await rig.gateway(heartbeat_s=1)), rig.puppet.tokenizer.encode
+    body = {"model": "enbanc", field: ASK, "stream": True, "include_reasoning": False}
+    async with user.request("POST", url, json=body) as reply, asyncio.timeout(DEADLINE_S):
+        session = await rig.puppet.next_session()
+        await rig.puppet.commit(session, encode("<think>They want rent"))
+        heard = asyncio.create_task(reply.content.readuntil(b": waiting\n\n"))
+        while not (await asyncio.wait([heard], timeout=0.05))[0]:
+            await rig.puppet.commit(session, encode("."))
+        assert heard.result().endswith(b": waiting\n\n") and b"They" not in heard.result()
 
 
 async def test_a_revision_that_ends_in_its_thought_strikes_nothing(rig: Rig) -> None:

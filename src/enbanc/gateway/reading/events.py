@@ -71,7 +71,9 @@ async def events(
         elif fresh:
             taken, released = text.feed(fresh)
             place_at = time.monotonic() + _QUIET_S
-            yield Commit(start, fresh[:taken], released, thought.feed(fresh) if thought else "")
+            yield (commit := Commit(start, fresh[:taken], released, thought.feed(fresh) if thought else ""))
+            if not (commit.text or commit.thought):
+                continue  # OpenAI's streams show nothing of a hidden thought, so heartbeats must go on.
         elif finish_reason:
             unknown = text.unknown_placeholders() if isinstance(text, RevealedStream | WatchedStream) else []
             last_thought, thought_tokens = (thought.held, thought.count) if thought else ("", 0)
