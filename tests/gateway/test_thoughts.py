@@ -122,6 +122,19 @@ async def test_a_response_has_a_reasoning_item(rig: Rig, mask: bool) -> None:
             assert bool(session.masking) == mask
 
 
+async def test_a_reasoning_item_alone_keeps_its_conversation_masked(rig: Rig) -> None:
+    """It is first in `output`, where the message used to be, and a client may leave out an empty message."""
+    async with stock_client(rig) as client:
+        asking = client.responses.create(model="enbanc", input=ASK, extra_body={"mask": True})
+        thought = (await asyncio.gather(asking, write(rig)))[0].output[0]
+        for item in thought, {"type": "item_reference", "id": thought.id}, {"id": thought.id}:
+            again = [*ASK, item, {"role": "user", "content": "Go on"}]
+            async with await client.responses.create(model="enbanc", input=again, stream=True):
+                session = await rig.store.sessions.get(await rig.puppet.next_session())
+            assert [each.role for each in session.messages] == ["user", "user"]
+            assert "Quillon" not in rig.puppet.tokenizer.decode(session.prompt)
+
+
 async def test_a_thought_that_is_cut_off_is_no_clause(rig: Rig) -> None:
     async with stock_client(rig) as client:
         chat, _ = await asyncio.gather(

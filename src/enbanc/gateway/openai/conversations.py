@@ -33,7 +33,7 @@ async def gather(gateway: Gateway, user: User, request: ResponseRequest) -> Conv
     for item in items:
         name = session_of(item)
         if item.type != "item_reference":
-            messages.append(item)
+            messages += [item] * (item.type == "message")
             if name:  # A response's `output` that was passed back.
                 quoted = await gateway.store.sessions.get(name, Detail.STATE)
                 if quoted is None or quoted.user != user.id:

@@ -14,7 +14,7 @@ _SEAM = 64
 """The characters after a text that may change its end when both are tidied."""
 _BINDS_TO_NEXT = "([{“‘-–—/$€£"
 _BINDS_TO_PREVIOUS = ".,;:!?)]}”’'-–—/%…"
-_ANSWER = re.compile("(?:msg_)?((?:resp_)?[0-9a-f]{24}(?:[0-9a-f]{16}|[0-9a-f]{28})?)")
+_ANSWER = re.compile("(?:msg_|rs_)?((?:resp_)?[0-9a-f]{24}(?:[0-9a-f]{16}|[0-9a-f]{28})?)")
 """The longer ids are those of batches' sessions: see `store/tables/batch_ids.py`."""
 
 

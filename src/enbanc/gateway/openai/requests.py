@@ -61,7 +61,7 @@ def chat_sessions(request: ChatRequest, templated: bool) -> list[SessionRequest]
 
 def response(fields: Fields) -> ResponseRequest:
     if isinstance(items := fields.get("input"), list):
-        fields = fields | {"input": [_as_item(item) for item in items if not _is_thought(item)]}
+        fields = fields | {"input": list(map(_as_item, items))}
     return _parse(fields, ResponseRequest)
 
 
@@ -143,21 +143,15 @@ def _with_effort(fields: Fields) -> Fields:
     return fields | {"reasoning": reasoning | {"effort": None}, "reasoning_effort": effort}
 
 
-def _is_thought(item: object) -> bool:
-    """A reasoning item that is passed back, or a reference to one. The models do not read it again."""
-    if not isinstance(item, dict):
-        return False
-    is_reference = item.keys() <= {"id", "type"} and str(item.get("id")).startswith(THOUGHT_ID)
-    return is_reference or item.get("type") == "reasoning"
-
-
 def _as_item(item: object) -> object:
-    """A reference may leave out its type, and has none of a message's required fields."""
-    if not (isinstance(item, dict) and "id" in item and item.keys() <= {"id", "type"}):
+    """A reference may leave out its type. Neither it nor a thought has a message's required fields."""
+    if not isinstance(item, dict):
         return item
-    if item.get("type") not in (None, "item_reference"):
-        return item
-    return item | {"type": "item_reference", "role": "assistant", "content": ""}
+    kind, blank = item.get("type"), {"role": "assistant", "content": ""}
+    refers = "id" in item and item.keys() <= {"id", "type"} and kind in (None, "item_reference")
+    if kind == "reasoning" or (refers and str(item["id"]).startswith(THOUGHT_ID)):
+        return blank | {"type": "reasoning", "id": item.get("id")}
+    return item | blank | {"type": "item_reference"} if refers else item
 
 
 def _conversation(messages: list[Message], templated: bool) -> Fields:

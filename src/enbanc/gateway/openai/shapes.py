@@ -68,9 +68,12 @@ class Message(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Item(Message, forbid_unknown_fields=True):
-    """A message, or `{"type": "item_reference", "id"}` for an earlier response's output."""
+    """A message, or `{"type": "item_reference", "id"}` for an earlier response's output.
 
-    type: Literal["message", "item_reference"] = "message"  # type: ignore[assignment]
+    Of a thought that is passed back only the id counts, which keeps a masked conversation masked.
+    """
+
+    type: Literal["message", "item_reference", "reasoning"] = "message"  # type: ignore[assignment]
 
 
 class ChatRequest(Choices, frozen=True, kw_only=True):
