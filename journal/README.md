@@ -220,6 +220,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [starved-ci](starved-ci.md) | Why four tests failed on a starved machine |
 | [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms |
 | [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses |
+| [check-models](check-models.md) | Thoughts, votes and lasting disputes under neighbouring inputs, which found a leak and three regressions |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release |
 | [deployment](deployment.md) | What went wrong in following the deployment guide |
 

@@ -8,7 +8,7 @@ A model that tested the release found these three.
 
 **Cause.** A firm's servers held a dispute only until the store had it. From then on the store's copy was the only one.
 
-**Rule.** They hold it, in memory and on disk, until a coordinator has read in the store that it is *settled*. They name it in every hello. A coordinator that finds it neither open nor settled in the store saves it again. The message `Settled` replaces `Recorded`.
+**Rule.** They hold it, in memory and on disk, until a coordinator has read in the store that it is *settled*. They name it in every hello. A coordinator that finds it neither open nor settled in the store saves it again. The message `Settled` replaces `Recorded`. It asks for the dispute's own record, since [the server's tenure was not enough](check-models.md#fixed).
 
 A restored store may also not know the faulty process, and trust makes only known ones restart. So a hello says whether the process has ever been seated, and one that has is entered in its server's tenure.
 
