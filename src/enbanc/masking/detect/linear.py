@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from enbanc.decoding.arrays import F32, I32, U8
 from enbanc.jit import inline_kernel, lean_kernel
-from enbanc.models.hf.integer import add_products
+from enbanc.models.hf.integer import AVX2, add_products, avx2
 from enbanc.models.hf.native import CACHE_LINE, FLOAT
 from enbanc.models.hf.vectors import FEATURES, FLOATS, LANES, WORD, WORDS, Code, emitted
 
@@ -61,7 +61,15 @@ def _round(blocks: F32, codes: NDArray[np.int8], offsets: I32, scales: F32) -> N
         for at in range(_BLOCK):
             own[at] = code = np.int32(np.rint(values[at] * factor))
             total = np.int32(total + code)
-        offsets[block] = -128 * total
+        offsets[block] = 0 if AVX2 else -128 * total
+
+
+def _add_avx2(code: Code, total: Any, weights: Any, inputs: Any) -> Any:
+    """The same sum with no offset. A weight gives its sign to the input, so that no pair saturates."""
+    signed = code.builder.xor(weights, WORDS(0x80808080))
+    sizes, flipped = avx2(code, "psign.b", signed, signed), avx2(code, "psign.b", inputs, signed)
+    pairs = avx2(code, "pmadd.ub.sw", sizes, flipped)
+    return code.builder.add(total, avx2(code, "pmadd.wd", pairs, WORDS(0x00010001)))
 
 
 @emitted
@@ -89,7 +97,9 @@ def _tile(code: Code, arguments: Sequence[Any]) -> None:
             code.prefetch(step(ahead, word, pace))
             for (row, at), total in sums.items():
                 factors = code.load(WORDS, line, at), code.spread(code.item(WORD, sources[row], word))
-                builder.store(add_products(code, builder.load(total), *factors), total)
+                builder.store(
+                    (_add_avx2 if AVX2 else add_products)(code, builder.load(total), *factors), total
+                )
         for (row, at), total in sums.items():
             scale = code.spread(code.item(FLOATS.element, scales, step(block, blocks, row)))
             code.accumulate(totals[row, at], builder.sitofp(builder.load(total), FLOATS), scale)

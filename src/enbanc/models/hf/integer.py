@@ -25,9 +25,9 @@ BLOCK = 32
 ROUNDED = BLOCK + 2 * FLOAT
 """The bytes of an input's block: its codes, its scale, and -128 times the sum of its codes."""
 _VNNI = "+avx512vnni" in FEATURES
-_AVX2 = "+avx2" in FEATURES and not _VNNI
+AVX2 = "+avx2" in FEATURES and not _VNNI
 # A row takes two vectors of integers and two of floats, and only AVX-512 has room for many.
-_TALL, _MIDDLING, _SHORT = (6, 4, 2) if "+avx512f" in FEATURES else (4, 3, 2) if _AVX2 else (2, 2, 2)
+_TALL, _MIDDLING, _SHORT = (6, 4, 2) if "+avx512f" in FEATURES else (4, 3, 2) if AVX2 else (2, 2, 2)
 _BYTES = ir.VectorType(ir.IntType(8), 4 * LANES)
 _SHORTS = ir.VectorType(ir.IntType(16), 2 * LANES)
 _AVX2_BITS = {"psign.b": (8, 8), "pmadd.ub.sw": (8, 16), "pmadd.wd": (16, 32)}
@@ -103,7 +103,7 @@ def _dots(code: Code, block: Any, inputs: Sequence[Any], bits: int) -> Iterator[
     yield from dots
 
 
-def _avx2(code: Code, instruction: str, *vectors: Any) -> Any:
+def avx2(code: Code, instruction: str, *vectors: Any) -> Any:
     """One instruction on each half of these vectors of words."""
     builder, half, parts = code.builder, ir.VectorType(WORD, LANES // 2), []
     takes, gives = (ir.VectorType(ir.IntType(bits), 256 // bits) for bits in _AVX2_BITS[instruction])
@@ -122,7 +122,7 @@ def _avx2_dots(code: Code, block: Any, inputs: Sequence[Any], bits: int) -> Iter
     At 8 bits, a weight gives its sign to the input, so a pair is at most 2 * 128 * 127.
     At 4 bits, even a block's eight pairs are at most 16 * 15 * 127.
     """
-    builder, run = code.builder, functools.partial(_avx2, code)
+    builder, run = code.builder, functools.partial(avx2, code)
     kind, line_bytes = (WORDS, 2 * CACHE_LINE) if bits == 8 else (_SHORTS, CACHE_LINE)
     for half in range(2):
         totals = [cgutils.alloca_once_value(builder, kind(None)) for _ in inputs]
@@ -157,7 +157,7 @@ def _tile(height: int, bits: int) -> Any:
             inputs = [builder.add(each, builder.mul(loop.index, each.type(ROUNDED))) for each in sources]
             for line in range(1 + 2 * bits):
                 code.prefetch(builder.add(block, ahead), line * CACHE_LINE)
-            for half, dots in enumerate((_avx2_dots if _AVX2 else _dots)(code, block, inputs, bits)):
+            for half, dots in enumerate((_avx2_dots if AVX2 else _dots)(code, block, inputs, bits)):
                 scales = code.widened(code.load(WORDS, block))[half]
                 for source, dot, totals in zip(inputs, dots, sums, strict=True):
                     factor = code.spread(code.load(FLOATS.element, source, BLOCK))
