@@ -128,7 +128,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [possible-verbs](possible-verbs.md) | A word that may be a verb or part of a name is hidden, named, and released alone | Yes |
 | [respelt-placeholders](respelt-placeholders.md) | A known placeholder in another spelling is put back if it has brackets, and else pointed out | Yes |
 | [escapes](escapes.md) | A text is searched after each layer of escapes, and without each kind | Yes |
-| [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes |
+| [cheap-masking](cheap-masking.md) | The name model reads only words that can matter, on its own kernels, in forked processes | Yes |
+| [masking-whole-contracts](masking-whole-contracts.md) | The name model reads excerpts, and placeholders go in the order of reading | Yes, but [cheap-masking](cheap-masking.md) replaced the runtime and the choice of excerpts |
 | [choice-versions](choice-versions.md) | A release names the version of her choices that she saw | Its versions. They replace the clocks and copies of many `bug-leak` entries |
 | [lasting-hides](lasting-hides.md) | A Hide belongs to a matter, or to no matter, and no deletion touches it | Yes. It replaces families, origins and holders |
 | [names-and-nothing-else](names-and-nothing-else.md) | A first word stays out of a name only if it is surely a verb, and a party has one number | Yes |
