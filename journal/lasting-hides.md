@@ -38,6 +38,7 @@ Only the last column's choice was built, unless it says otherwise.
 | A request with no `mask`, once she has hidden anything with no matter | Masking them all, as in a matter. One click on the page would change every program of hers, and refuse its token ids | It is masked if its text has such a term |
 | A release with no matter | Keeping it, as a matter does. One release would free a detected name in all her unrelated drafts | It ends the Hide, and otherwise passes only from draft to draft |
 | Detected names | The same life as Hides, which is one rule fewer. But the page masks by default, so deleting a matter's drafts would no longer erase its clients' names, nor would retention | They still go with the matter's last session |
+| A matter's releases | The same life as Hides. That was built, and LEAK-26's script showed a new matter of the same label sending the released name | They go with its names |
 | Retention | Letting Hides expire, which is the old bug on a timer | They never do. She erases a matter's, or the operator all of hers |
 | An erased scope's row | Removing it. A restore or a repair could then not tell erased from lost | It stays, empty, with its revision and a hash of its label |
 | A failed line's matter is in doubt | Barring only the lines that name a matter. Lines with none can now need a Hide too | All later lines fail |
@@ -49,7 +50,7 @@ a busy program's requests commit one by one. A Hide with no matter locks her key
 
 ## What it costs
 
-- Hides and releases outlive deletion. That is the design, and the changelog's upgrade step.
+- Hides outlive deletion. That is the design, and the changelog's upgrade step.
 - Releases reach less far. One that meets a source from elsewhere which masked the name is dropped, where it used to be noted for each line. So a chat with no matter must repeat it while it sends back an earlier turn.
 - "No matter" holds 5,000 Hides, and a program that hides other terms in every request will get there. It is then refused, and told what to do.
 - Each Hide with no matter is sought in every later request with none. On SQLite and a busy machine, a start with 1,600 characters took 8 ms with no Hide, 13 ms with 50, 33 ms with 500 and 252 ms with 5,000 (medians of seven).
@@ -81,5 +82,5 @@ Five faults were put in, one at a time, and each failed all three seeds: a delet
 `tests/upgrade/test_choices.py` has three releases store choices, 15a38c7f among them. `tests/gateway/page/test_deleting.py` takes both of the page's ways in Chromium.
 On the code before, those two fail with the term in the prompt.
 
-The audit's three scripts pass. Two older scripts, for LEAK-13, demand that deleting a matter's drafts erases its Hides, which is what changed. Copies that also erase its choices pass, and are otherwise the same.
+The audit's three scripts pass. Two for LEAK-22 upgrade only the operator, which the new protocol does not allow, so copies that restart the firms too were run. Two older scripts, for LEAK-13, demand that deleting a matter's drafts erases its Hides, which is what changed. Copies that also erase its choices pass, and are otherwise the same.
 `tests/store/test_lost_scopes.py` replaces the tests of lost references, whose table is gone. The tests of holders went with them, and those of undelete's obstacle now demand that the later Hide holds.

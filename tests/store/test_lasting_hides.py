@@ -62,6 +62,12 @@ async def test_a_release_with_no_matter_frees_no_name_in_an_unrelated_draft(offi
     assert await is_all_erased(office.rig.store)
 
 
+async def test_a_release_goes_with_its_matters_last_draft_and_a_hide_does_not(office: Office) -> None:
+    first = await office.user.create(FULL, matter="Sale", mask=HIDE | {"release": [NAME]})
+    await office.delete(first)
+    assert await office.sent(f"{NAME}. {ELK}", matter="Sale") == f"[Party 1]. {MASKED}"
+
+
 async def test_a_plain_request_that_her_first_hide_overtakes_is_masked(office: Office) -> None:
     async with held_up(office, office.user.create(ELK)) as request:
         await office.user.create(mask=HIDE)

@@ -42,7 +42,7 @@ async def is_all_erased(store: Store) -> bool:
 
 
 async def forget_names(store: Store) -> None:
-    for user, matter in await names.unused(store.database):
+    for user, matter, *_ in await names.unused(store.database):
         await names.forget(store.database, user, [matter])
 
 

@@ -165,7 +165,7 @@ def erase_choices(
     who: Annotated[str, Argument(help="A user's name, email or id.")],
     yes: Annotated[bool, Option("--yes", help="Do not ask for confirmation.")] = False,
 ) -> None:
-    """Erase every term that a user has hidden or released, as when she has left. They outlive her drafts."""
+    """Erase every term that a user has hidden or released, as when she has left. Hides outlive drafts."""
     if (user := find_user(client, who)) is None:
         raise ClientError("no user has this name or id; `enbanc users list` shows them")
     if not yes:

@@ -165,7 +165,7 @@ async def test_a_matter_remembers_for_one_user_until_she_erases_its_choices(rig:
     assert await preview(await rig.client("Grace"), text, matter="Sale") == usual
     await rig.user.call("DELETE", f"/v1/sessions/{second}")
     assert await rig.store.database.read("SELECT term FROM terms") == []
-    assert await preview(rig.user, text, matter="Sale") == "a [Name 1] at $900"
+    assert await preview(rig.user, text, matter="Sale") == "a [Name 1] at [Amount 1]"
     await asyncio.to_thread(Program(rig.url, rig.user.key).erase_choices, "Sale")
     assert await preview(rig.user, text, matter="Sale") == usual
 

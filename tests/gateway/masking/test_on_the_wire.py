@@ -65,7 +65,9 @@ def test_no_hidden_term_reaches_a_worker(
             second = user.generate(f"{PROMPT}{first.text} by Quillon", parent=first.id, **settings)
             assert received(first.prompt_token_ids) == received(second.prompt_token_ids[-12:]) == set()
             assert admin.call("POST", f"/v1/admin/sessions/{first.id}/audit", dict)["verdict"] == "verified"
-            assert received(user.generate(PROMPT, **settings).prompt_token_ids[1:]) == set(SECRETS)
+            assert received(user.generate(PROMPT, mask=False, **settings).prompt_token_ids[1:]) == set(
+                SECRETS
+            )
         finally:
             twin.terminate()
     command = [sys.executable, "-m", "enbanc", "reference", "--dir", cluster.directory, "--requests", "-"]

@@ -59,12 +59,12 @@ async def expire(store: Store) -> int:
 
 async def forget_names(store: Store) -> NoReturn:
     """Of the matters whose last sessions expired. A draft may yet follow a prefill, so it looks twice."""
-    before = set[tuple[str, str]]()
+    before = set[tuple[str, str, int, int]]()
     while True:
         await asyncio.sleep(PREFILL_MINUTES * _MINUTE_S)
         with contextlib.suppress(Unavailable):
             now = await names.unused(store.database)
-            for user, scope in now & before:
+            for user, scope, *_ in now & before:
                 await names.forget(store.database, user, [scope])
             before = now
 

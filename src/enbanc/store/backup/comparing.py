@@ -85,7 +85,7 @@ async def lost_term(restored: Reader, backup: Reader) -> str | None:
     """For a store that was restored from an earlier state, and so may never have had the backup's terms.
 
     Any other has them if it has the backup's sessions and deletions. It need not have those of a matter that
-    it has erased, nor the names of one that has no draft left. Before schema 9, choices went with those too.
+    it has erased, nor the names and releases of one that has no draft left. Before schema 9, Hides went too.
     """
     if "terms" not in (tables := await table_names(backup)):
         return None
@@ -97,10 +97,8 @@ async def lost_term(restored: Reader, backup: Reader) -> str | None:
         kept = await _terms(restored, user)
         for scope, own in (await _terms(backup, user)).items():
             held = kept.get(scope, set() if is_lasting else own)
-            wanted = {kind for _, kind in held} | (
-                {"hidden", "released"} if (user, scope) not in erased else set()
-            )
-            if any(kind in wanted for _, kind in own - held):
+            wanted = {"hidden", *(kind for _, kind in held)}
+            if (user, scope) not in erased and any(kind in wanted for _, kind in own - held):
                 return "a term"
     return None
 

@@ -40,5 +40,5 @@ async def repeat_erasures(backup: Reader, restored: Database) -> None:
 
 
 async def forget_unused_names(restored: Database) -> None:
-    for user, scope in await names.unused(restored):
+    for user, scope, *_ in await names.unused(restored):
         await names.forget(restored, user, [scope])

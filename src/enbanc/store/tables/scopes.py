@@ -1,7 +1,7 @@
 """What masking remembers for one user, by scope: one of her matters, or "no matter".
 
-A scope's choices are one row, so they are whole or missing. That row is never removed, and only its user's
-requests change it. Its entry in the inventory, and each session that was masked by it, are witnesses to it.
+A scope's choices are one row, so they are whole or missing. That row is never removed, and no deletion takes
+a Hide from it. Its entry in the inventory, and each session that was masked by it, are witnesses to it.
 What the choices mean is the business of `gateway/masking/choices.py`: here they are only read and written.
 """
 
