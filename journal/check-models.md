@@ -11,7 +11,6 @@ Each has a test that failed first.
 | A masked conversation went on unmasked if the client passed back a response's reasoning item without its message. That item is first in `output`, where the message was | The item was dropped unread. Its id now names the session, as a message's does | `test_a_reasoning_item_alone_keeps_its_conversation_masked` |
 | With `include_reasoning: false`, an OpenAI stream wrote no byte until the clause began. At 23 tokens/s a thought of 1,400 tokens outlasts a proxy's minute | Each commit put the heartbeat off. One that releases no words no longer does | `test_a_stream_is_not_silent_during_a_hidden_thought` |
 | After the operator's trust, a server whose dispute had 30 numbers was still out at the next reading. A dispute that was deleted unsettled counted as settled, and the server was seated | "Settled" was read off the tenure, which lists the last eight, open or not. Every coordinator that finds a dispute gives it a number. It is now read from the dispute's own record | `test_trust_ends_a_dispute_at_once_however_many_coordinators_found_it`, `test_a_dispute_that_is_gone_from_the_store_unsettled_is_saved_again` |
-| One change of weights gave every stock client with a small `top_p` a 400 | See below | `test_a_small_top_p_lowers_the_temperature_where_it_would_name_a_firm` |
 
 A wrong first try at the third asked the store after the tenures had been applied. A spent process then ended before it heard that its dispute was settled.
 
@@ -29,8 +28,8 @@ These are mean total variations over 300 held-out positions, for three stand-ins
 | **`top_p` 1 at *pT*** | 0.13 to 0.16 | 0.05 to 0.15 |
 | Temperature 0 | 0.15 to 0.29 | 0.01 to 0.26 |
 
-The choice cuts no row, so it tells her nothing that she could not ask for anyway. At *p* = 0 it is what these routes already did.
-It applies only on OpenAI's routes and in batches, and only without a `seed`. A seed or the native API asks for the reference's text for that very body, so there the refusal stays.
+`1af725ad` served the marked row on OpenAI's routes, unless the request had a `seed`. It cuts no row, so it tells her nothing that she could not ask for anyway, and it kept such clients working.
+We took it out again. A field takes effect or is refused, and this one silently became another setting, for only some rosters and only without a seed. The refusal names the cure, and the manual gives the marked row's rule.
 
 A narrower refusal, only where some firm's weight is shared by no other, was not built: it would help only rosters in tiers.
 

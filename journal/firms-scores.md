@@ -34,7 +34,7 @@ The last column was the surprise. With two thirds of the weight, a firm's best t
 | Round `dropped_mass`, or give it only for long sessions | Noise depends on the position alone, so she can restart a text anywhere. Overlapping windows then narrow one token down. A long text's mean also tells whether a firm has learnt it by heart |
 | Keep plain reconstructions for the admin | The brief gives a session its K |
 | Leave weights out of provenance | They are part of the record of who produced a token |
-| Raise a tiny `top_p` silently | The text would not be the reference's. Where no seed asks for one, OpenAI's routes [now lower the temperature](check-models.md#a-small-top_p) |
+| Raise a tiny `top_p` silently | The text would not be the reference's. Nor do we [lower the temperature for it](check-models.md#a-small-top_p) |
 | Refuse votes on every roster | Among equal weights a share counts voters and names none. Programs with `top_p` 0.1 would break for no gain |
 | Apply `top_p` after the blend | The one real cure for `top_p`. It needs the blended mass above a token, which lists under a firm's cap cannot prove. Not built |
 

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import openai
 import pytest
-from msgspec.structs import replace
 
 from enbanc.domain.request import MAX_SEED
 from enbanc.domain.roster import Roster
@@ -334,34 +333,6 @@ async def test_what_stock_clients_send_by_default_is_accepted(rig: Rig, client: 
     settings = (await rig.store.sessions.get(await rig.puppet.next_session())).settings
     assert (settings.seed >= 0, settings.temperature, settings.top_p) == (True, 0, 1)
     await stream.close()
-
-
-@pytest.mark.parametrize("route", ["completions", "chat/completions", "responses"])
-async def test_a_small_top_p_lowers_the_temperature_where_it_would_name_a_firm(rig: Rig, route: str) -> None:
-    asked = {"completions": COMPLETION, "chat/completions": CHAT}.get(
-        route, {"model": "enbanc", "input": "The"}
-    )
-
-    async def used(**settings: float) -> tuple[float, float]:
-        body = asked | settings | {"temperature": 0.8, "stream": True}
-        async with rig.user.request("POST", f"/v1/{route}", json=body) as reply:
-            assert reply.status == 200
-            shown = await rig.user.get(f"/v1/sessions/{await rig.puppet.next_session()}")
-        return shown["top_p"], shown["temperature"]
-
-    async def weigh(heaviest: float) -> None:
-        first, *others = (replace(each, weight=1) for each in rig.puppet.roster.members)
-        rig.puppet.roster = replace(rig.puppet.roster, members=(replace(first, weight=heaviest), *others))
-        await rig.store.rosters.add(rig.puppet.roster)
-        rig.puppet.report([])
-
-    await weigh(1)
-    assert await used(top_p=0.25) == (0.25, 0.8)
-    await weigh(4)
-    assert (await used(top_p=0.25), await used(top_p=0.5)) == ((1, 0.2), (0.5, 0.8))
-    # A seed asks for one exact text, which other settings would not give.
-    refusal = await rig.user.call("POST", f"/v1/{route}", 400, json=asked | {"top_p": 0.25, "seed": 0})
-    assert refusal["error"]["param"] == "top_p"
 
 
 @pytest.mark.parametrize(("words", "status"), [(40_000, 400), (2_200_000, 413)])

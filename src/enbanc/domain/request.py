@@ -137,14 +137,7 @@ class SessionRequest(Sampling, frozen=True, kw_only=True):
         return self.prompt if isinstance(self.prompt, str) else ""
 
 
-class CompatibleRequest(SessionRequest, frozen=True, kw_only=True):
-    """What a request to one of OpenAI's routes becomes."""
-
-    seeded: bool = True
-    """Whether its sender chose the seed, and so asked for one exact text."""
-
-
-class ConversationRequest(CompatibleRequest, frozen=True, kw_only=True):
+class ConversationRequest(SessionRequest, frozen=True, kw_only=True):
     """What a chat becomes."""
 
     referred: tuple[str, ...] = ()
@@ -166,7 +159,7 @@ class PrefillRequest(SessionRequest, frozen=True, kw_only=True):
     id_prefix: ClassVar[str] = PREFILL
 
 
-class CompletionSessionRequest(CompatibleRequest, frozen=True, kw_only=True):
+class CompletionSessionRequest(SessionRequest, frozen=True, kw_only=True):
     """What a request for a completion becomes. Some of its clients apply a chat template themselves."""
 
     def refuse_if_templated(self, control_names: Sequence[str]) -> None:
@@ -231,7 +224,7 @@ def resolve_tidied(
 ) -> tuple[list[int], Settings]:
     """`resolve` for a request that is `tidied` and `dated` already."""
     if limits:
-        request = _without_a_vote(request, roster)
+        _refuse_a_vote(request, roster)
     limits = limits or Limits(
         prompt_tokens=roster.context, output_tokens=roster.context, k=roster.vocabulary.size
     )
@@ -347,20 +340,16 @@ def _is_text(value: object) -> bool:
     return True
 
 
-def _without_a_vote(request: SessionRequest, roster: Roster) -> SessionRequest:
+def _refuse_a_vote(request: SessionRequest, roster: Roster) -> None:
     """Settings that cut every firm's row to one token turn the blend into a vote. A token's share of the
     texts is then the weight of its voters, which names them. See journal/firms-scores.md."""
     if len({member.weight for member in roster.members}) == 1:
-        return request
+        return
     why = "as the firms' weights differ and it would show a firm's best token; lower the temperature instead"
+    if request.top_p < LEAST_TOP_P:
+        raise RequestError(f"top_p cannot be below {LEAST_TOP_P}, {why}", "top_p")
     if request.k == 1 and request.reconstruction is not Reconstruction.EXACT:
         raise RequestError(f"k cannot be 1 under `{request.reconstruction}`, {why}", "k")
-    if request.top_p >= LEAST_TOP_P:
-        return request
-    if not isinstance(request, CompatibleRequest) or request.seeded:
-        raise RequestError(f"top_p cannot be below {LEAST_TOP_P}, {why}", "top_p")
-    # Stock clients send it to keep to the likeliest words, as a lower temperature does.
-    return msgspec.structs.replace(request, top_p=1.0, temperature=request.temperature * request.top_p)
 
 
 def _template_variables(request: SessionRequest) -> TemplateKwargs:

@@ -8,7 +8,6 @@ from msgspec.structs import asdict, replace
 
 from enbanc.domain.request import (
     MAX_SEED,
-    CompatibleRequest,
     CompletionSessionRequest,
     ConversationRequest,
     RequestError,
@@ -176,8 +175,8 @@ def _choices(request: Choices, prompts: list[Fields], max_tokens: int | None) ->
 
 def _session(request: Delivery, prompt: Fields, max_tokens: int | None) -> SessionRequest:
     sampling = {name: getattr(request, name) for name in Sampling.__struct_fields__}
-    kind = CompletionSessionRequest if isinstance(request, CompletionRequest) else CompatibleRequest
-    return convert({**sampling, **prompt, "max_tokens": max_tokens, "seeded": request.seed is not None}, kind)
+    kind = CompletionSessionRequest if isinstance(request, CompletionRequest) else SessionRequest
+    return convert({**sampling, **prompt, "max_tokens": max_tokens}, kind)
 
 
 def _without_blanks(message: object) -> object:
