@@ -79,8 +79,8 @@ async def test_the_names_in_prose_that_detection_was_tuned_on_stay_hidden() -> N
 async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> None:
     scores = await score(INSTRUCTIONS)
     assert scores["name"] == (471, 474)
-    assert scores["intact"][0] >= 225
-    assert scores["intact, with verbs released"][0] >= 291
+    assert scores["intact"][0] >= 217
+    assert scores["intact, with verbs released"][0] >= 292
 
 
 @pytest.mark.parametrize(
@@ -107,8 +107,8 @@ async def test_the_instructions_that_detection_was_tuned_on_arrive_intact() -> N
         ("Amend the Legal Services of Kentland lease.", "Amend the [Party 1] lease."),
         ("Make it binding on the Business Network of Zentara.", "Make it binding on the [Party 1]."),
         (
-            "Ask Lorimer Bank plc to pay Zentara plc 30 days later",
-            "Ask [Party 1] to pay [Party 2] 30 days later",
+            "Require Lorimer Bank plc to pay Zentara plc 30 days later",
+            "Require [Party 1] to pay [Party 2] 30 days later",
         ),
         (
             "Quillon Ltd pays. Draft it for Quillon Ltd. Be brief",

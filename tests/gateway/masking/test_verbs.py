@@ -157,5 +157,25 @@ async def test_a_name_that_opens_with_a_verb_is_hidden_whole(rig: Rig, name: str
             assert word not in await sent(rig, f"Quillon Robotics Ltd is the parent. {word} {name}{rest}.")
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Recognise Bank Ltd",
+        "Reassure Life Ltd",
+        "Warn Industries Inc",
+        "Ask Lindqvist",
+        "Tell Andersson",
+        pytest.param(
+            "Draft House Holding Ltd",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="LEAK-54: it is a listed verb"
+            ),
+        ),
+    ],
+)
+async def test_a_name_that_opens_with_a_verb_of_drafting_is_hidden_whole(rig: Rig, name: str) -> None:
+    assert name.split()[0] not in await sent(rig, f"{name} to pay the rent")
+
+
 async def test_a_figure_that_repeats_an_amount_in_words_is_hidden_with_it(rig: Rig) -> None:
     assert await sent(rig, "pay two hundred and fifty thousand dollars (250,000) now") == "pay [Amount 1] now"

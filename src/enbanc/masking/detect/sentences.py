@@ -27,21 +27,23 @@ A name that stands alone, or before a comma or bracket, has none.
 """
 _DRAFTING = listed(
     """
-    acknowledge add allow amend appoint ask assign authorise authorize bind cancel cite compel compensate
-    constrain declare delete deny deprive describe designate discharge disclose dismiss disqualify draft
-    eliminate entitle exclude excuse exempt explain forbid forgive give include indemnify instruct introduce
-    keep leave let limit make mention nominate notify obligate oblige omit penalise penalize permit persuade
-    preclude prevent prohibit put reassure recognise recognize redraft reduce reimburse reinstate relieve
-    remove rename replace require restrain restrict revise revoke reword rewrite shorten soften strengthen
-    subordinate substitute summarise summarize suspend tell terminate tighten urge waive warn widen
+    acknowledge add allow amend appoint assign authorise authorize cancel cite compensate constrain declare
+    deny deprive describe designate discharge disclose dismiss disqualify draft eliminate entitle exclude
+    excuse exempt explain forbid forgive give include indemnify instruct introduce leave let limit make
+    nominate obligate oblige omit penalise penalize permit persuade preclude prohibit put redraft reduce
+    reimburse reinstate relieve remove rename replace require restrain restrict revise revoke reword rewrite
+    shorten soften strengthen subordinate substitute summarise summarize suspend terminate tighten urge waive
     """
 )
 """Verbs that open instructions, and hardly any name."""
 _DRAFTING_OR_NAMING = listed(
-    "commit define empower expand extend identify increase inform insert invite refer refund remind repay "
-    "request retain swap"
+    """
+    ask bind commit compel define delete empower expand extend identify increase inform insert invite keep
+    mention notify prevent reassure recognise recognize refer refund remind repay request retain swap tell
+    warn widen
+    """
 )
-"""Verbs that open instructions, and companies' names too."""
+"""Verbs that open instructions, and companies' or people's names too."""
 INSTRUCTING = _DRAFTING | _DRAFTING_OR_NAMING
 
 
