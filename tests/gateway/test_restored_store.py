@@ -61,6 +61,17 @@ async def test_nothing_goes_out_on_forgotten_choices_until_she_is_told(
         await (await again(bob, new)).call("POST", "/v1/sessions", 400, json=ASKED)
 
 
+@pytest.mark.parametrize("has_hidden", [False, True])
+async def test_the_rule_for_everybody_stops_a_plain_request_only_of_one_who_has_hidden_with_no_matter(
+    rig: Rig, tokenizer: Tokenizer, has_hidden: bool
+) -> None:
+    await rig.user.create(mask={"hide": ["stork"] * has_hidden})
+    await backups.back_up(OLD, BACKUP)
+    async with restored(tokenizer, "record") as new:
+        ada = await again(rig.user, new)
+        await ada.call("POST", "/v1/sessions", 400 if has_hidden else 201, json={"prompt": "The heron pays"})
+
+
 async def test_she_is_told_though_her_hide_is_later_than_the_record(rig: Rig, tokenizer: Tokenizer) -> None:
     await backups.back_up(OLD, BACKUP)
     await backups.back_up(OLD, Path("earlier record"), removals_only=True)

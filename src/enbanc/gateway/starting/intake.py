@@ -213,7 +213,7 @@ class Intake:
             context = await self._drafts.context(user, asked[0], must_mask=asker.must_mask)
             drawn_at = time.monotonic()
             is_seen = not (asker.line or asked[0].id_prefix.startswith(PREFILL))
-            await require_told(self._store, context, is_seen=is_seen)
+            await require_told(self._store, context, has_mask=bool(asked[0].mask), is_seen=is_seen)
             drafts: list[Draft] = []
             for shared, choices in itertools.groupby(asked, lambda each: replace(each, seed=None)):
                 draft = await self._drafts.draw_up(user, dated(shared, date), entry, context)
