@@ -7,12 +7,16 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
+from enbanc.gateway.batches import run, uploads
 from enbanc.gateway.batches.lines import Line
 from enbanc.gateway.batches.run import Run
 from enbanc.gateway.masking.masker import Masker
 from enbanc.gateway.reading import retention
 from enbanc.store.integrity import repair
+from enbanc.store.tables.files import FileRecord
+from enbanc.store.tables.scopes import scope_of
 from tests.gateway.batches.desk import CHAT, RESPONSES, line
 from tests.gateway.masking.office import Office, office_on
 from tests.gateway.page.test_instructions import serve_chat
@@ -174,6 +178,40 @@ async def test_an_erased_line_bars_later_ones_only_if_its_hides_may_not_have_bee
     ]
     for written in [] if is_lost else await office.records(again.output_file_id):
         assert await office.got(written["response"]["body"]["id"]) == "The [Name 1] deal"
+
+
+async def test_a_line_of_a_file_from_before_schema_9_may_have_taken_its_hides_along(
+    office: Office, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(uploads, "FileRecord", lambda *fields, **_: FileRecord(*fields))
+    file = await office.upload([line("a", matter="Sale", mask=HIDE), line("b", prompt=ELK, matter="Sale")])
+    for written in await office.records((await office.ended(await office.create(file))).output_file_id):
+        if written["custom_id"] == "a":
+            await office.delete(written["response"]["body"]["id"])
+    await office.erase("Sale")  # as the deletion could then
+    again = await office.ended(await office.create(file))
+    assert await office.failures(again) == [(None, "session_deleted"), ("b", "earlier_hide_failed")]
+
+
+async def test_a_line_that_started_before_schema_9_may_have_taken_its_hides_along(
+    office: Office, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def check_as_then(each: Line, endpoint: str) -> None:
+        check(each, endpoint)
+        each.result = replace(each.result, hides=scope_of("Sale") if each.may_hide else None)
+
+    check = Line.check
+    monkeypatch.setattr(Line, "check", check_as_then)
+    for name in "WAITING", "_LINES_A_WAVE":
+        monkeypatch.setattr(run, name, 1)
+    last = [line(matter, prompt=ELK, matter=matter) for matter in ("Sale", "Lease")]
+    batch = await office.submit([line("a", matter="Sale", mask=HIDE), *map(line, range(3)), *last])
+    await office.delete((await office.open_sessions(1))[0])
+    await office.erase("Sale")
+    await until(lambda: office.rig.store.files.is_erased(batch.input_file_id, 1))
+    await office.rig.only_gateway()
+    failures = await (office := Office(office.rig)).failures(await office.ended(batch))
+    assert failures == [("a", "session_deleted"), ("Sale", "earlier_hide_failed")]
 
 
 @pytest.mark.parametrize("case", ["its matter ends", "as it starts", "it is drafted anew", "no matter"])

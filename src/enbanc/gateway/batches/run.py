@@ -70,7 +70,9 @@ class Run:
         self._unsaved_hides: dict[str, LineResult] = {}
         """The first line with each `LineResult.unsaved_hides`."""
         self._deleted: set[int] = set()
-        """The places of the lines that are known to have been erased with a session."""
+        """The places of the lines that are known to have been erased with a session, leaving their Hides."""
+        self._old_hides: dict[int, LineResult] = {}
+        """The results that have `LineResult.hides`, by place."""
 
     async def run(self) -> None:
         """Until the batch has ended, or another gateway has taken it."""
@@ -140,6 +142,8 @@ class Run:
             self._known.add(result.place)
             self._repeats(result)
             self._note_unsaved_hides(result)
+            if result.hides:
+                self._old_hides[result.place] = result
             if result.open:
                 self._open[result.place] = result
             else:
@@ -166,6 +170,8 @@ class Run:
                     message = "an earlier line has this custom_id"
                     line.refuse(ApiError(400, "duplicate_custom_id", message, "custom_id"))
                 return line
+            if not line.content and (old := self._old_hides.get(line.result.place)):
+                self._note_unsaved_hides(replace(old, unsaved_hides=old.hides))
         return None
 
     async def _user(self) -> User | None:
@@ -217,12 +223,12 @@ class Run:
 
     async def _refuse_erased(self, erased: list[Line]) -> None:
         """Lines that had no content when they were read."""
-        file = batch_ids.input_file(self._batch.id)
-        if any(line.result.place not in self._deleted for line in erased):
-            self._deleted = await self._store.files.deleted_places(file)
-        reason, is_kept = await self._why_erased(), bool(await self._store.files.get(file))
+        file = await self._store.files.get(batch_ids.input_file(self._batch.id))
+        if file and file.hides_last and any(line.result.place not in self._deleted for line in erased):
+            self._deleted = await self._store.files.deleted_places(file.id)
+        reason = await self._why_erased()
         for line in erased:
-            line.refuse_as_erased(reason, is_lost=is_kept and line.result.place not in self._deleted)
+            line.refuse_as_erased(reason, is_lost=bool(file) and line.result.place not in self._deleted)
             self._note_unsaved_hides(line.result)
 
     def _leaves(self, line: Line) -> bool:

@@ -102,7 +102,7 @@ async def receive(request: web.Request, user: User) -> FileRecord:
         if not cutter.requests:
             raise RequestError("the file is empty", "file")
         about = form.file[:255], cutter.size, cutter.requests, form.expires_after.seconds
-        record = FileRecord(file, user.id, time.time(), "batch", *about)
+        record = FileRecord(file, user.id, time.time(), "batch", *about, hides_last=True)
         if not await outwait(partial(files.add, record), gateway.config.store_wait_s):
             raise _too_slow()
     except BaseException:

@@ -55,7 +55,7 @@ class LineResult(msgspec.Struct, frozen=True, omit_defaults=True):
     unsaved_hides: str | None = None
     """If it failed with Hides that could not be kept: their scope, or "" if that is unknown."""
     hides: str | None = None
-    """Unused. Schema 8 wrote it, and `conclude` finds an open result by its exact content."""
+    """The scope of its Hides, if it started before schema 9. They may then have gone with its session."""
     open: bool = False
     """Whether it only says that the line has started."""
     attempt: str = ""

@@ -37,6 +37,8 @@ class FileRecord(msgspec.Struct, frozen=True):
     size: int
     requests: int
     lifetime_s: int | None
+    hides_last: bool = False
+    """False for an input file from before schema 9, when deleting a line's session could erase its Hides."""
 
     @property
     def rank(self) -> tuple[int, str]:
@@ -159,7 +161,7 @@ def _rank(created_at: float) -> int:
 
 def adding(file: FileRecord) -> Statement:
     minutes = file.lifetime_s and -(-file.lifetime_s // 60) + 1  # The present one may be nearly over.
-    content = msgspec.msgpack.encode((file.name, file.size, file.requests, file.lifetime_s))
+    content = msgspec.msgpack.encode((file.name, file.size, file.requests, file.lifetime_s, file.hides_last))
     return Statement(
         f"""INSERT INTO files ({_COLUMNS}, minute, due)
             SELECT $1, $2, $3, $4, $5, ({MINUTES}), ({MINUTES}) + $6 WHERE {_NOT_DELETED}
