@@ -23,7 +23,7 @@ The fourth row is LEAK-74: the model, and no rule, had let "Engage" go. The chos
 
 **What I had missed.** Once "Pay Zentara Marine Ltd" is one name, its short forms begin with "Pay", and `zentara_terms.pdf` would be sent. So the rest counts as a name too. And releasing "Target" as a verb at first uncovered it in "Target Freight Ltd" wherever that opened a sentence.
 
-**Cost and limit.** A quarter of such instructions need one click, once for each verb and matter. 33 of 159 passages of contracts get a warning, nearly always needless, as for "Mark Price". A name that opens with one of the 91 verbs, in a sentence like "Give Quillon to pay the rent", still loses that word: those are the 6 above.
+**Cost and limit.** A quarter of such instructions need one click, once for each verb and matter. 33 of 159 passages of contracts get a warning, nearly always needless, as for "Mark Price". A name that opens with one of the 91 verbs, in a sentence like "Give Quillon to pay the rent", still loses that word: those are the 6 above. [A later check](check-names.md#verbs-that-open-real-names) cut the list to 77.
 
 **Tests.** `tests/gateway/masking/test_verbs.py`, and in Chromium `test_she_is_told_of_a_hidden_verb_and_releases_it_alone`. Tests that demanded a doubtful verb now demand it after its release.
 
