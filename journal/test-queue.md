@@ -25,7 +25,7 @@ Of 10,600 s that were sampled among the longest files:
 
 The tests are collected once, and each job is a fork. Short files of a folder are joined, to share its store or cluster, and a long file is cut. Jobs start longest first, while
 their reservations fit: their recorded use, and a fifth more for heavy ones. Replaying the record for 32 cores gave 19, 21 and 22 minutes with a tenth, a fifth and three tenths to spare,
-when it still held 3,000 s of guesses. The quick tests gave 106 s.
+when it still held 3,000 s of guesses. The quick tests gave 106 s. Neither figure has the installing (96 s in a fresh clone) or the collection (15 s).
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -41,6 +41,9 @@ What failed on the way:
 
 - pytest replays every earlier warning to a new plugin. Each fork sent them back, so they doubled with every job, and the parent reached 24 GB.
 - Starting pytest's capture anew in a fork left Transformers' logger with the parent's file, which was printed after the last line. The fork now swaps the files under the same descriptors.
+- Cutting `test_failover.py` made a test the first on its store that had never been first. On two busy cores the store took longer to form than the 15 s that opening it allows. The
+  fixture now waits until it is healthy, for every file. Tests that share a file's fixture are also no longer parted, or each new record would cut them in untried places.
+- That failure's logs were gone a minute later, since pytest keeps only the last three runs' folders. The queue now has a folder of its own.
 - `compileall -j 0` takes 19 s over an installation that is already compiled, and 1.3 s without `-j`. Batches through `xargs` took a first `./run test` from about 105 s of installing to 82.
 
 ## Cutting the work

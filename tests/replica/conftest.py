@@ -1,3 +1,4 @@
+import asyncio
 import shutil
 from collections.abc import Iterator
 
@@ -9,6 +10,7 @@ from tests.replica.trio import Trio
 @pytest.fixture(scope="module")
 def _running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trio]:
     with Trio(tmp_path_factory.mktemp("store")) as running:
+        asyncio.run(running.healthy())  # Not every test waits for that, and any may be run alone.
         yield running
 
 

@@ -25,6 +25,8 @@ class Case(NamedTuple):
     heavy: bool
     timed: bool
     cost: Cost
+    bound: bool = False
+    """Whether it uses a fixture of its file. Such tests may build on each other, so they are never parted."""
 
 
 @dataclass(frozen=True)
@@ -85,7 +87,7 @@ def _jobs(family: Sequence[Case], longest_s: float) -> Iterator[Job]:
 def _parts(file: Job, count: int) -> Iterator[Job]:
     parts, share_s, before_s = defaultdict[int, list[Case]](list), file.seconds / count, 0.0
     for case in file.cases:
-        parts[int((before_s + case.cost.seconds / 2) // share_s)].append(case)
+        parts[-1 if case.bound else int((before_s + case.cost.seconds / 2) // share_s)].append(case)
         before_s += case.cost.seconds
     return map(Job, parts.values())
 

@@ -64,10 +64,12 @@ def _cases(session: pytest.Session) -> Iterator[Case]:
     record = times.read()
     for index, item in enumerate(session.items):
         file = item.nodeid.partition("::")[0]
-        shares = "shared_cluster" in getattr(item, "fixturenames", ())
+        fixtures = item._fixtureinfo.name2fixturedefs
+        bound = any(each[-1].scope in ("module", "class") for each in fixtures.values())
         heavy, timed = (bool(item.get_closest_marker(name)) for name in ("heavy", "timed"))
-        family = "shared_cluster" if shares else str(PurePosixPath(file).parent)
-        yield Case(index, file, family, heavy, timed and heavy, times.cost_of(record, item.nodeid, heavy))
+        family = "shared_cluster" if "shared_cluster" in fixtures else str(PurePosixPath(file).parent)
+        cost = times.cost_of(record, item.nodeid, heavy)
+        yield Case(index, file, family, heavy, timed and heavy, cost, bound)
 
 
 @pytest.hookimpl(trylast=True)

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import sys
+import tempfile
 import time
 import warnings
 from collections import deque
@@ -40,6 +41,8 @@ class Queue:
         self._session, self._hook, self._cores = session, session.config.hook, cores
         self._waiting, self._running = deque(jobs), list[_Running]()
         self._started = 0
+        # pytest's own folders are removed three runs later, even by runs in another checkout.
+        self._files = Path(tempfile.mkdtemp(prefix="enbanc-tests-")).resolve()
         self._idle = _Idle(cores)
 
     def run(self) -> None:
@@ -56,10 +59,12 @@ class Queue:
                     self._follow(running)
         finally:
             interrupt([each.fork for each in self._running])
+            if not self.logs:
+                shutil.rmtree(self._files, ignore_errors=True)
 
     def _start(self, job: Job) -> None:
         self._started += 1
-        folder = self._session.config._tmp_path_factory.getbasetemp() / f"job-{self._started}"  # type: ignore[attr-defined]
+        folder = self._files / f"job-{self._started}"
         taken = {core for each in self._running for core in each.fork.cores}
         own = [core for core in self._cores if core not in taken][: int(job.cores)] if job.timed else []
         items = [self._session.items[case.index] for case in job.cases]

@@ -36,6 +36,7 @@ def test_a_long_file_is_cut_and_starts_before_short_ones_which_are_joined() -> N
     jobs = plan(short + long, 2)
     assert max(each.seconds for each in jobs) <= 130
     assert jobs[-1].cases == short
+    assert len(plan([case._replace(bound=True) for case in long], 2)) == 1
 
 
 def test_a_job_waits_for_its_cores_but_never_for_ever() -> None:

@@ -14,18 +14,10 @@ from tests.runner import times
 def run(folder: Path, tests: str, *options: str) -> tuple[int, list[str]]:
     (folder / "test_it.py").write_text(f"import os, subprocess, sys, warnings, pytest\n{tests}")
     (folder / "pytest.ini").write_text("[pytest]\nmarkers = heavy\n  timed")
-    command = [
-        sys.executable,
-        "-m",
-        "pytest",
-        "-p",
-        "tests.runner.plugin",
-        "--basetemp",
-        "files",
-        *options,
-        ".",
-    ]
+    command = [sys.executable, "-m", "pytest", "-p", "tests.runner.plugin", *options, "."]
     env = os.environ | {"PYTHONPATH": str(times.ROOT), "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
+    (folder / "files").mkdir()
+    env["TMPDIR"] = str(folder / "files")
     done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=False)
     print(done.stdout, done.stderr)
     return done.returncode, done.stdout.splitlines()

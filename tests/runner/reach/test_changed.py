@@ -50,7 +50,7 @@ def root(tmp_path_factory: pytest.TempPathFactory) -> Path:
     for name, source in PROJECT.items():
         (folder / name).parent.mkdir(exist_ok=True)
         (folder / name).write_text(source)
-    assert "3 passed, 0 failed" in pytest_in(folder, "--record-reach", "--basetemp", "build")
+    assert "3 passed, 0 failed" in pytest_in(folder, "--record-reach")
     for command in "init -b main", "add .", "-c user.name=a -c user.email=a@example.org commit -m a":
         subprocess.run(["git", *command.split()], cwd=folder, check=True)
     return folder
