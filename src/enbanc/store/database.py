@@ -85,7 +85,7 @@ class Database(Reader, Protocol):
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         """As `read`, but it waits for no disk. So what it returns may yet be undone by a failover."""
 
-    async def read_urgently(self, sql: str) -> Sequence[Row]:
+    async def read_urgently(self, sql: str, *arguments: Value) -> Sequence[Row]:
         """As `read`, but a slow store does not make it wait for other reads. Each may take a connection."""
 
     async def write(

@@ -17,8 +17,8 @@ import structlog
 from enbanc.coordinator.firms.hearings import Hearings
 from enbanc.coordinator.firms.links import DisputeCase, Links
 from enbanc.store import Store
-from enbanc.store.tables.standing import Cap, ServerId, Standing, Standings, Tenure
-from enbanc.wire.link import Accused, Settled
+from enbanc.store.tables.standing import Cap, ServerId, Standing, Standings, StandingWatch, Tenure
+from enbanc.wire.link import Accused, Hello, Settled
 
 PERIOD_S = 0.25
 _FRESH_S = 1.0
@@ -36,6 +36,10 @@ class Vetting:
         self.informed = asyncio.Event()
         """Set once the store has been read. No server may be seated before that."""
         self._standings = Standings(store)
+        self._watch = StandingWatch(store.database.read_urgently)
+        self._stored = Standing({}, {}, {})
+        self._hellos: list[Hello | None] | None = None
+        """The servers', while the latest reading had all their caps."""
         self._links = links
         self._unsaved: dict[tuple[ServerId, int], str] = {}
         """The reasons, by server and dispute."""
@@ -78,26 +82,20 @@ class Vetting:
             del self._acquitted[0]
         earlier = [] if self.informed.is_set() else await self._standings.all_disputes()
         began = time.monotonic()
-        stored = await self._standings.read(urgent=True)
+        stored = await self._watch.read()
         await self._reconcile(stored)
-        for server, tenure in (dict.fromkeys(links.tenures, Tenure()) | stored.tenures).items():
-            links.note_tenure(server, tenure, began)
+        if links.tenures != stored.tenures:
+            for server, tenure in (dict.fromkeys(links.tenures, Tenure()) | stored.tenures).items():
+                links.note_tenure(server, tenure, began)
         for server, number in earlier:
             links.doubt(server.firm, [(server.number, number)])
         links.suspend(self._reasons() | stored.disputes)
         links.vetted(began)
         self._read_at = began
         self._read.set()
-        present = {
-            ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
-            for server, link in links.servers.items()
-            if (hello := link.hello)
-        }
-        links.expect(stored.caps | present)
+        self._expect(stored.caps)
+        self._stored = stored
         self.informed.set()
-        self._new_caps = dict(present.items() - stored.caps.items())
-        if self._new_caps:
-            self.caps_changed.set()
         for server in stored.disputes:
             # A restored store may not know the process. Then trust would not make it restart.
             link, tenure = links.servers.get(server), stored.tenures.get(server, Tenure())
@@ -137,11 +135,28 @@ class Vetting:
                 self._note(server, number, _HEARSAY)
         self._links.suspend(self._reasons() | self._links.disputed)
 
+    def _expect(self, stored: dict[ServerId, Cap]) -> None:
+        links = self._links
+        hellos = [link.hello for link in links.servers.values()]
+        if stored is self._stored.caps and hellos == self._hellos:
+            return
+        present = {
+            ServerId(*server): Cap(hello.max_entries, hello.audits, frozenset(x.model for x in hello.offers))
+            for server, hello in zip(links.servers, hellos, strict=True)
+            if hello
+        }
+        links.expect(stored | present)
+        self._new_caps = dict(present.items() - stored.items())
+        self._hellos = None if self._new_caps else hellos
+        if self._new_caps:
+            self.caps_changed.set()
+
     async def _reconcile(self, stored: Standing) -> None:
         """A dispute that servers hold and the store does not is either settled, or was lost by a restore."""
-        for server, tenure in stored.tenures.items():
-            if tenure.disputes:
-                self._known[server].update(tenure.disputes)
+        if stored.tenures is not self._stored.tenures:
+            for server, tenure in stored.tenures.items():
+                if tenure.disputes:
+                    self._known[server].update(tenure.disputes)
         gone = {each for each in self._held - self._unsaved.keys() if each[0] not in stored.disputes}
         settled = await self._standings.settled_among(gone) if gone else set()
         for server, number in gone:

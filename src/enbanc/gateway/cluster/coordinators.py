@@ -19,7 +19,7 @@ from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.reading.bunching import Bunching
 from enbanc.gateway.reading.hub import Hub
 from enbanc.store import Store, StoreError
-from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.store.tables.standing import Cap, ServerId, StandingWatch
 from enbanc.wire.feed import Beat, SavedTokens
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.identity.credentials import Credentials, Role
@@ -106,6 +106,7 @@ class Coordinators:
 
     async def discover(self) -> NoReturn:
         """Follow whichever coordinators the store lists. While it is away, keep those already known."""
+        standing = StandingWatch(self._store.database.peek)  # The listing proves that this is the primary.
         try:
             while True:
                 with contextlib.suppress(StoreError, ApiError):
@@ -114,7 +115,7 @@ class Coordinators:
                     self._count_beats({found.name: found.beats for found in listed})
                     self.isolation.heard()
                     self._roster = (await self._catalog.current()).id
-                    self._caps = (await Standings(self._store).read()).caps
+                    self._caps = (await standing.read()).caps
                 await asyncio.sleep(_POLL_S)
         finally:
             await self.feeds.close()

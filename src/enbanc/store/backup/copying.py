@@ -50,7 +50,7 @@ _BYTES_AT_ONCE = 500_000
 """A write has 15 s, so this much gets through a link of 1 Mbit/s with time to spare."""
 _OUTSIDE_DIRECTORY = (
     *("live", "pages", "sessions", "coordinators", "uptime", "gateways", "waiting_requests"),
-    *("search_words", "search_blocks", "inventory", "chunks", "chunk_refs"),
+    *("search_words", "search_blocks", "inventory", "chunks", "chunk_refs", "standing_marks"),
 )
 _OF_MASKING = ("scopes", "terms", "choice_versions")
 """A restore keeps a row of these that a later state has lost."""

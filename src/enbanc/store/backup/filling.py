@@ -107,8 +107,8 @@ class Filling:
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self.database.peek(sql, *arguments, batch=batch)
 
-    async def read_urgently(self, sql: str) -> Sequence[Row]:
-        return await self.database.read_urgently(sql)
+    async def read_urgently(self, sql: str, *arguments: Value) -> Sequence[Row]:
+        return await self.database.read_urgently(sql, *arguments)
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True

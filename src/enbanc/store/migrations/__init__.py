@@ -26,6 +26,7 @@ from enbanc.store.migrations import (
     scopes,
     search,
     sign_in,
+    standing_marks,
     stored_checksums,
     strokes,
     terms,
@@ -63,6 +64,6 @@ MIGRATIONS: Sequence[Migration] = (
         *live_firm.STEPS,
         *row_checksums.STEPS,
     ),
-    (*page_checksums.STEPS, *lasting_hides.STEPS),
+    (*page_checksums.STEPS, *lasting_hides.STEPS, *standing_marks.STEPS),
     # The next one goes above this line.
 )

@@ -158,11 +158,11 @@ class PostgresDatabase:
         work = functools.partial(self._fetch, query=_query(sql, arguments, batch))
         return await self._run(work, self._readers, repeatable=True)
 
-    async def read_urgently(self, sql: str) -> Sequence[Row]:
+    async def read_urgently(self, sql: str, *arguments: Value) -> Sequence[Row]:
         """A slow store has crowds in the readers' places, so it then takes a writer's."""
 
         async def work(connection: Connection) -> Sequence[Row]:
-            rows = await self._fetch(connection, _query(sql, (), None))
+            rows = await self._fetch(connection, _query(sql, arguments, None))
             await self._barrier(connection)
             return rows
 

@@ -103,8 +103,8 @@ class SqliteDatabase:
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         return await self.read(sql, *arguments, batch=batch)
 
-    async def read_urgently(self, sql: str) -> Sequence[Row]:
-        return await self.read(sql)
+    async def read_urgently(self, sql: str, *arguments: Value) -> Sequence[Row]:
+        return await self.read(sql, *arguments)
 
     async def write(
         self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True

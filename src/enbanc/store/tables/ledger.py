@@ -21,6 +21,11 @@ DISPUTE = "standing/dispute/"
 _RETRY_S = 0.1
 
 
+def is_dispute(name: str) -> str:
+    """SQL. The range is for the index, in any collation. The row's own name decides."""
+    return f"{name} BETWEEN 'standing/dispute' AND 'standing/disputf' AND {name} || '' LIKE '{DISPUTE}%'"
+
+
 class Lease(msgspec.Struct, frozen=True):
     """Who is writing an open session."""
 
@@ -185,7 +190,7 @@ _APPEND = f"""
                     dropped = live.dropped + batch.dropped,
                     finish_reason = batch.finish_reason, failure = batch.failure, cached = batch.cached
     FROM {{batch}} WHERE {_AT_START} AND NOT EXISTS (
-        SELECT 1 FROM documents WHERE name LIKE '{DISPUTE}%' AND replace($1, name || '|', '') = $1)
+        SELECT 1 FROM documents WHERE {is_dispute("name")} AND replace($1, name || '|', '') = $1)
     RETURNING live.id
 """
 _FENCE = f"UPDATE live SET epoch = live.epoch + 1 FROM {{batch}} WHERE {_AT_START} RETURNING live.id"

@@ -2,29 +2,47 @@
 
 import contextlib
 import re
-from collections.abc import Callable, Container
-from typing import NamedTuple
+import string
+from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from enbanc.store.base import Store
 from enbanc.store.checksums import checked, unsound
+from enbanc.store.database import Row
 from enbanc.store.errors import Damaged
-from enbanc.store.integrity.inventory import lost, proven, proving
-from enbanc.store.tables.ledger import DISPUTE
+from enbanc.store.integrity.inventory import absent, proven, proving
+from enbanc.store.migrations.standing_marks import prefix_of
+from enbanc.store.tables.ledger import DISPUTE, is_dispute
 
 _CAP, _TENURE, _SETTLED = "standing/cap/", "standing/tenure/", "settled/"
 _NUMBERED = re.compile(f"(?:{DISPUTE}|{_SETTLED})(.+)/([0-9]+)/([0-9]+)")
 _REMEMBERED = 8
 """Of a server's processes, and of its disputes."""
+_Fact = TypeVar("_Fact")
 _CONTENT = checked("documents", "content")
-_STANDING = proving(
-    f"""SELECT name, {_CONTENT} FROM documents WHERE name LIKE 'standing/%' AND name || '' LIKE 'standing/%'
-        AND (name LIKE '{DISPUTE}%' OR NOT {unsound("documents")})""",
-    [lost("documents", f"i.id LIKE '{DISPUTE}%'")],
-)
+_DISPUTES = f"SELECT name, {_CONTENT}, CAST(NULL AS TEXT) FROM documents WHERE {is_dispute('name')}"
+_SOUND = f"NOT {unsound('documents')}"
+_OTHERS = f"""SELECT name, content, NULL FROM documents WHERE name LIKE 'standing/%'
+              AND name || '' LIKE 'standing/%' AND name NOT LIKE '{DISPUTE}%' AND {_SOUND}"""
+_IS_NEW = "{position}($1, mark) = 0"
+_MARKS = f"SELECT prefix, CASE WHEN {_IS_NEW} THEN {{no_bytes}} END, mark FROM standing_marks"
+"""A mark that `$1` lists has no content."""
+_MARKED_ANEW = f"""SELECT name, content, NULL FROM standing_marks CROSS JOIN documents
+                   WHERE {_IS_NEW} AND name BETWEEN prefix || '0' AND prefix || '{"9" * 20}'
+                   AND ({prefix_of("name")} = prefix) IS TRUE AND {_SOUND}"""
+_NONE_LOST = f"""(SELECT 'documents ' || i.id FROM inventory AS i WHERE {is_dispute("i.id")}
+                  AND (i.kind = 'documents') IS TRUE AND {absent("documents")} LIMIT 1)"""
 """A cap or a tenure needs no proof, since its server will say it again."""
+_STANDING, _WITH_MARKS, _CHANGES = (
+    proving(" UNION ALL ".join([_DISPUTES, *parts]), [_NONE_LOST])
+    for parts in ([_OTHERS], [_OTHERS, _MARKS], [_MARKED_ANEW, _MARKS])
+)
+"""Each is one statement, so that disputes, tenures and marks are of one moment."""
+_READINGS_BY_MARKS = 240
+"""Then all is read again, since a row that is lost changes no mark."""
 
 
 class ServerId(NamedTuple):
@@ -69,27 +87,87 @@ def _with_latest(number: int, earlier: tuple[int, ...]) -> tuple[int, ...]:
     return tuple(dict.fromkeys((number, *earlier)))[:_REMEMBERED]
 
 
+def _decoded(rows: Iterable[Row]) -> Standing:
+    standing = Standing({}, {}, {})
+    for name, content, _ in rows:
+        firm, _, number = name.split("/", 2)[2].rpartition("/")
+        server = ServerId(firm, int(number))
+        if name.startswith(DISPUTE):
+            standing.disputes[server] = bytes(content).partition(b"\0")[0].decode(errors="replace")
+        else:
+            with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
+                if name.startswith(_TENURE):
+                    standing.tenures[server] = msgspec.json.decode(content, type=Tenure)
+                else:
+                    standing.caps[server] = msgspec.json.decode(content, type=Cap)
+    return standing
+
+
+def _revised(
+    old: dict[ServerId, _Fact], new: dict[ServerId, _Fact], kind: str, prefixes: set[str]
+) -> dict[ServerId, _Fact]:
+    if not (firms := {each[len(kind) : -1] for each in prefixes if each.startswith(kind)}):
+        return old
+    return {server: fact for server, fact in old.items() if server.firm not in firms} | new
+
+
+class StandingWatch:
+    """Reads the disputes each time, but a firm's caps and tenures only when their mark has changed.
+
+    While they have not, it gives the same dictionaries again. See journal/store-at-scale.md.
+    """
+
+    def __init__(self, read: Callable[..., Awaitable[Sequence[Row]]]) -> None:
+        """`read` is one of the database's ways to read."""
+        self._read = read
+        self._standing = Standing({}, {}, {})
+        self._marks: dict[str, str] = {}
+        self._readings_left = 0
+
+    async def read(self) -> Standing:
+        """As `Standings.read`. Calls must not overlap."""
+        try:
+            if not (self._readings_left and await self._read_changes()):
+                await self._read_all()
+        except Damaged:  # If it is only the marks, this succeeds.
+            self._readings_left = 0
+            self._standing = _decoded(proven(await self._read(_STANDING)))
+        return self._standing
+
+    async def _read_changes(self) -> bool:
+        """False if a mark is gone."""
+        documents, marks, changed = await self._ask(_CHANGES)
+        if not self._marks.keys() <= marks.keys():
+            return False
+        old, new = self._standing, _decoded(documents)
+        caps = _revised(old.caps, new.caps, _CAP, changed)
+        tenures = _revised(old.tenures, new.tenures, _TENURE, changed)
+        self._standing, self._marks = Standing(new.disputes, caps, tenures), marks
+        self._readings_left -= 1
+        return True
+
+    async def _read_all(self) -> None:
+        documents, marks, _ = await self._ask(_WITH_MARKS)
+        self._standing, self._marks = _decoded(documents), marks
+        prefixes = {name.rstrip(string.digits) for name, *_ in documents if not name.startswith(DISPUTE)}
+        self._readings_left = _READINGS_BY_MARKS if prefixes <= marks.keys() else 0
+
+    async def _ask(self, sql: str) -> tuple[list[Row], dict[str, str], set[str]]:
+        """The documents, each prefix's mark, and the prefixes whose marks are new."""
+        rows = proven(await self._read(sql, " ".join(self._marks.values())))
+        marks = {prefix: mark for prefix, _, mark in rows if mark is not None}
+        changed = {prefix for prefix, content, mark in rows if mark is not None and content is not None}
+        return [row for row in rows if row[2] is None], marks, changed
+
+
 class Standings:
     """Each fact is a document of its own, so no write can undo another."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    async def read(self, *, urgent: bool = False) -> Standing:
-        standing = Standing({}, {}, {})
-        read = self._store.database.read_urgently if urgent else self._store.database.read
-        for name, content in proven(await read(_STANDING)):
-            firm, _, number = name.split("/", 2)[2].rpartition("/")
-            server = ServerId(firm, int(number))
-            if name.startswith(DISPUTE):
-                standing.disputes[server] = bytes(content).partition(b"\0")[0].decode(errors="replace")
-            else:
-                with contextlib.suppress(msgspec.DecodeError):  # The server will say it again.
-                    if name.startswith(_TENURE):
-                        standing.tenures[server] = msgspec.json.decode(content, type=Tenure)
-                    else:
-                        standing.caps[server] = msgspec.json.decode(content, type=Cap)
-        return standing
+    async def read(self) -> Standing:
+        return _decoded(proven(await self._store.database.read(_STANDING)))
 
     async def all_disputes(self) -> list[tuple[ServerId, int]]:
         """With their numbers, settled or not. Tenures lack those that 0.4 saved. A wrong one does no harm."""
