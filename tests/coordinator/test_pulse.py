@@ -93,13 +93,13 @@ async def test_a_failed_read_after_an_outage_does_not_cost_the_others_their_grac
     async def heartbeat(*_, **__) -> None:
         beats["east"] += 1
 
-    async def coordinators() -> list[Coordinator]:
+    async def peers() -> list[Coordinator]:
         return [Coordinator(name, "", False, count, Note().encode()) for name, count in beats.items()]
 
     async def census(_) -> SimpleNamespace:
         if failures:
             raise failures.pop()
-        return SimpleNamespace(counts={}, epochs={})
+        return SimpleNamespace(epochs={}, held={}, owners=set())
 
     async def rounds(count: int) -> None:
         for _ in range(count):
@@ -111,7 +111,7 @@ async def test_a_failed_read_after_an_outage_does_not_cost_the_others_their_grac
     probe = Probe(dict, lambda: False)
     pulse = Pulse("east", str(tmp_path / "store.db"), probe, lambda _: asyncio.sleep(0))
     pulse._loop.close()
-    registry = SimpleNamespace(heartbeat=heartbeat, coordinators=coordinators)
+    registry = SimpleNamespace(heartbeat=heartbeat, peers=peers)
     pulse._store = SimpleNamespace(registry=registry, ledger=SimpleNamespace(census=census))
     for _ in range(20):
         beats["west"] += 1

@@ -23,9 +23,9 @@ async def test_an_audit_that_begins_while_the_rosters_are_read_keeps_its_panel(c
     await court.store.rosters.add(court.convene("model-b").roster)
     coordinator, read = coordinator_of(court), court.store.rosters.all
 
-    async def read_while_an_audit_begins():
+    async def read_while_an_audit_begins(**options):
         coordinator._audits.rosters += Counter([court.panel.id])
-        return [record for record in await read() if not record.current]
+        return [record for record in await read(**options) if not record.current]
 
     monkeypatch.setattr(court.store.rosters, "all", read_while_an_audit_begins)
     await coordinator._review()

@@ -10,6 +10,7 @@ import pytest
 from enbanc.domain.session import Span
 from enbanc.store import Lease, Store, Unavailable, open_store
 from enbanc.store.backup import backups
+from enbanc.store.tables.registry import Registry
 from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.samples import FIRMS, ROSTER, accepts, append, claim, create, expected, tokens
 
@@ -134,14 +135,20 @@ async def test_a_session_can_fail_without_a_token(store: Store) -> None:
     assert (failed.state, failed.failure, failed.count) == ("failed", "cap too low", 0)
 
 
-async def test_a_census_names_only_ones_own_sessions_and_counts_everybodys(store: Store) -> None:
+async def test_a_census_names_only_ones_own_sessions_and_every_owner(store: Store) -> None:
     sessions = [(await create(store)).id for _ in range(4)]
     leases = await store.ledger.leases()
     await store.ledger.transfer("second", leases[1:3])
     await store.ledger.transfer(None, leases[3:])
     census = await store.ledger.census("second")
     assert list(census.epochs.items()) == [(sessions[1], 1), (sessions[2], 1)]
-    assert census.counts == {("first", ROSTER.id): 1, ("second", ROSTER.id): 2}
+    assert (census.held, census.owners) == ({ROSTER.id: 2}, {"first", "second"})
+    for name in "a", "first", "g", "z":
+        await store.registry.heartbeat(name, "")
+    assert (await store.ledger.census("g")).owners == {"a", "first", "g", "second", "z"}
+    assert await store.ledger.leases_of(["second", "g", "first"]) == (await store.ledger.leases())[:3]
+    assert [each.session for each in await store.ledger.leases_of(["first"])] == sessions[:1]
+    assert [[x.open_sessions for x in await store.rosters.all(most)] for most in (1, 9)] == [[1], [4]]
     assert [each.id for each in await store.queue.waiting(0, 9)] == sessions[3:]
 
 
@@ -236,3 +243,21 @@ async def test_an_append_that_a_dispute_refused_in_an_outage_cannot_land_later(
     await Standings(store).settle(server)
     await held[0]()
     assert await tokens(store, session) == []
+
+
+async def test_peers_know_each_others_processes_through_changes_removal_and_damage(store: Store) -> None:
+    async def beat(name: str, *processes: int) -> dict[str, frozenset[int]]:
+        await store.registry.heartbeat(name, "", processes=frozenset(processes))
+        listed = await store.registry.peers()
+        assert listed == await Registry(store.database).peers()
+        return {each.name: each.processes for each in listed}
+
+    many = {2**62 + 7919**3 * n for n in range(720)}
+    assert await beat("a", *many) == await beat("a", *many) == {"a": many}
+    assert await beat("b", *many) == {"a": many, "b": many}
+    assert await beat("a") == {"a": set(), "b": many}
+    await store.registry.remove("b")
+    assert await beat("b", *many) == {"a": set(), "b": many}
+    await store.database.write("UPDATE coordinators SET processes = $1, beats = 16", b"\x91\x05")
+    assert [each.processes for each in await Registry(store.database).peers()] == [set(), set()]
+    assert (await beat("b", *many))["b"] == many

@@ -6,6 +6,7 @@ busy coordinator would pass for dead.
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 from collections import Counter
@@ -69,6 +70,7 @@ class Pulse:
         self._stop, self._hurry, self._beaten = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._late = self._gap = False
         self._namesake = ""
+        self._held: dict[str, int] = {}
 
     @property
     def on_trial(self) -> bool:
@@ -108,8 +110,10 @@ class Pulse:
         if time.monotonic() - self._probe.latest.at > STUCK_S:
             return
         self.note = self._diagnosis.note(self._probe.latest, time.monotonic())
-        note = replace(self.note, address=self.for_firms, processes=self.processes).encode()
-        await self._store.registry.heartbeat(self._name, self.address, draining=self.draining, note=note)
+        note = replace(self.note, address=self.for_firms, held=self._held).encode()
+        await self._store.registry.heartbeat(
+            self._name, self.address, draining=self.draining, note=note, processes=self.processes
+        )
         now = time.monotonic()
         late, self.beat_at = now - self.beat_at > SILENCE_S, now
         # Only once, or a store that is always slow would shield the dead.
@@ -124,14 +128,15 @@ class Pulse:
         store, succession = self._store, self._succession
         after_gap = self._gap  # A listing from before the gap says nothing about it.
         census = await store.ledger.census(self._name)
-        listed = await store.registry.coordinators()
+        self._held = census.held
+        listed = await store.registry.peers()
         self._gap &= not after_gap
         others = succession.observe(listed, after_gap=after_gap)
-        self._diagnose(others, {roster for owner, roster in census.counts if owner == self._name})
+        self._diagnose(others, set(census.held))
         self._check_name(listed)
         claimed, reasons = [], Counter[str]()
-        moving = succession.moving(census.counts)
-        leases = await store.ledger.leases(owned=True) if moving else []
+        moving = succession.moving(itertools.product(census.owners, self.note.rosters))
+        leases = await store.ledger.leases_of({owner for owner, _ in moving if owner}) if moving else []
         if claims := succession.claims(leases):
             claimed = await store.ledger.transfer(self._name, [claim.lease for claim in claims])
             if claimed:
@@ -141,7 +146,7 @@ class Pulse:
                 _log.info("taking over", sessions=count, owner=owner, reason=reason)
                 reasons[reason] += count
         inherited = {r for r in self.note.rosters if set(succession.heirs(r, "draining")) - {self._name}}
-        spans = {roster: succession.span(roster, census.counts) for roster in self.note.rosters}
+        spans = {roster: succession.span(roster) for roster in self.note.rosters}
         running, elsewhere = succession.running(), succession.heard_by_others()
         await self._report(Round(census.epochs, claimed, reasons, inherited, spans, running, elsewhere))
         for name, beats in succession.forgotten():

@@ -6,7 +6,7 @@ Each of us is judged by the note in the store, even by itself. So whoever is cou
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple
 
 from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Note, Reach
@@ -44,6 +44,7 @@ class _Peer(NamedTuple):
     """The silent rounds that mean death: none if a gateway finds it gone, more with lag or an outage."""
     draining: bool
     note: Note
+    processes: frozenset[int]
 
     @property
     def dead(self) -> bool:
@@ -94,7 +95,7 @@ class Succession:
         for row in listed:
             note = Note.decode(row.note)
             allowed = least + int(LAGS_ALLOWED * note.lag_s / ROUND_S)
-            peer = _Peer(row.beats, 0, allowed, row.draining, note)
+            peer = _Peer(row.beats, 0, allowed, row.draining, note, row.processes)
             if gained.get(row.name) == 0:
                 peer = before[row.name]._replace(silent=before[row.name].silent + rounds)
             if row.name in gone:
@@ -110,7 +111,7 @@ class Succession:
     def heard_by_others(self) -> frozenset[int]:
         """The servers' processes."""
         others = (peer for name, peer in self._peers.items() if name != self._name and not peer.dead)
-        return frozenset().union(*(peer.note.processes for peer in others))
+        return frozenset().union(*{peer.processes for peer in others})
 
     def gone(self, name: str) -> bool:
         """Take a gateway's word for a death, until that coordinator beats again. True if it is news."""
@@ -135,10 +136,10 @@ class Succession:
         best = min(fitness.values(), default=None)
         return [name for name, each in fitness.items() if each == best]
 
-    def span(self, roster: str, counts: Mapping[Holding, int]) -> Span:
+    def span(self, roster: str) -> Span:
         """Our part of the firms' servers. Those who are in no trouble divide them."""
-        sound = (name for name, peer in self._peers.items() if not peer.trouble(roster))
-        return span_of(self._name, {name: counts.get((name, roster), 0) for name in sound})
+        sound = {name: peer.note for name, peer in self._peers.items() if not peer.trouble(roster)}
+        return span_of(self._name, {name: note.held.get(roster, 0) for name, note in sound.items()})
 
     def moving(self, holdings: Iterable[Holding]) -> dict[Holding, tuple[Reason, list[str]]]:
         """Those of which we are an heir, with the reason and all heirs. Read them before the registry."""

@@ -13,6 +13,7 @@ from enbanc.store.migrations import (
     checksums,
     choices,
     chunks,
+    heartbeats,
     initial,
     installation,
     inventory,
@@ -64,6 +65,6 @@ MIGRATIONS: Sequence[Migration] = (
         *live_firm.STEPS,
         *row_checksums.STEPS,
     ),
-    (*page_checksums.STEPS, *lasting_hides.STEPS, *standing_marks.STEPS),
+    (*page_checksums.STEPS, *lasting_hides.STEPS, *standing_marks.STEPS, *heartbeats.STEPS),
     # The next one goes above this line.
 )

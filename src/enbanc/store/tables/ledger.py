@@ -1,6 +1,7 @@
 """Sessions as coordinators see them: who may write each, and the fenced append."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -40,8 +41,10 @@ class Census(msgspec.Struct, frozen=True):
 
     epochs: dict[str, int]
     """Of its own, oldest first."""
-    counts: dict[tuple[str | None, str], int]
-    """Of all but the queue's, by owner and roster."""
+    held: dict[str, int]
+    """How many of those each roster has."""
+    owners: set[str]
+    """Every owner of an open session, and every listed coordinator."""
 
 
 class Append(msgspec.Struct, frozen=True):
@@ -83,22 +86,28 @@ class Ledger:
         self._presumed: set[str] = set()
         """The sessions whose last append was only found to be there, and so may be an earlier try's."""
 
-    async def leases(self, *, owned: bool = False) -> list[Lease]:
-        """Every open session, oldest first, or only those that have an owner."""
-        where = "WHERE owner IS NOT NULL" * owned
-        rows = await self._database.read(f"SELECT id, owner, epoch, roster FROM live {where} ORDER BY number")
+    async def leases(self) -> list[Lease]:
+        """Every open session, oldest first."""
+        rows = await self._database.read("SELECT id, owner, epoch, roster FROM live ORDER BY number")
+        return [Lease(*row) for row in rows]
+
+    async def leases_of(self, owners: Iterable[str]) -> list[Lease]:
+        """Oldest first. A failover may yet undo what it says, but then `transfer` refuses the lease."""
+        rows = await self._database.peek(
+            """SELECT live.id, owner, epoch, roster FROM {batch} CROSS JOIN live
+               WHERE owner || '' = batch.name || '' AND (owner = batch.name) IS TRUE ORDER BY number""",
+            batch=Batch("name TEXT", [(owner,) for owner in owners]),
+        )
         return [Lease(*row) for row in rows]
 
     async def census(self, owner: str) -> Census:
-        rows = await self._database.read(
-            """SELECT id, owner, roster, epoch, number FROM live WHERE owner = $1 UNION ALL
-               SELECT NULL, owner, roster, 0, count(*) FROM live WHERE owner IS NOT NULL
-               GROUP BY owner, roster ORDER BY 5""",
-            owner,
-        )
+        """A failover may yet undo what it says. That costs only time, since the store fences every append."""
+        rows = await self._database.peek(_CENSUS, owner)
+        own = [row for row in rows if row[1] is not None]
         return Census(
-            {session: epoch for session, _, _, epoch, _ in rows if session is not None},
-            {(name, roster): count for session, name, roster, _, count in rows if session is None},
+            {session: epoch for session, _, epoch, _ in own},
+            dict(Counter(roster for _, roster, *_ in own)),
+            {name for name, roster, *_ in rows if roster is None},
         )
 
     async def transfer(self, owner: str | None, leases: Sequence[Lease]) -> list[str]:
@@ -179,6 +188,18 @@ class Ledger:
             pass
 
 
+_CENSUS = """
+    WITH RECURSIVE owners (name) AS (
+        SELECT name FROM (SELECT name FROM coordinators UNION ALL SELECT '') AS listed UNION
+        SELECT (SELECT owner FROM live WHERE owner || '' > owners.name || '' AND (owner > owners.name) IS TRUE
+                ORDER BY owner || '' LIMIT 1) FROM owners WHERE name IS NOT NULL)
+    SELECT id, roster, epoch, number FROM live WHERE owner || '' = $1 AND (owner = $1) IS TRUE
+    UNION ALL SELECT name, NULL, 0, 0 FROM owners WHERE name <> '' ORDER BY 4
+"""
+"""It hops through the index from each owner to the next, and so reads one row of each other owner's.
+
+It starts from every listed name, so that no stale entry of the index can make it hop over one of those.
+"""
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, opening {blob}, segment {blob},
                      dropped FLOAT, finish_reason TEXT, failure TEXT, cached INTEGER"""
 _AT_EPOCH = "live.id {is_batch_id} AND (live.id = batch.id) IS TRUE AND live.epoch = batch.epoch"

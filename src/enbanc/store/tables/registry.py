@@ -1,5 +1,7 @@
 """What nodes publish to each other: live coordinators, and the installation's small documents."""
 
+import functools
+import hashlib
 import secrets
 
 import msgspec
@@ -11,6 +13,8 @@ from enbanc.wire.identity.credentials import grants_document
 
 CHANGE = "change/"
 _CONTENT = checked("documents", "content")
+_REWRITE_BEATS = 16
+"""Unchanged processes are written only so often, which mends any damage to them."""
 
 
 class Coordinator(msgspec.Struct, frozen=True):
@@ -22,23 +26,70 @@ class Coordinator(msgspec.Struct, frozen=True):
     """Grows with each heartbeat. Watchers time its silence on their own clocks."""
     note: bytes = b""
     """Whatever it wants the other coordinators to know."""
+    processes: frozenset[int] = frozenset()
+    """Those of the firms' servers that it hears. Only `Registry.peers` reads them."""
+
+
+def _digest(content: bytes) -> str:
+    return hashlib.blake2s(content, digest_size=8).hexdigest()
+
+
+@functools.lru_cache(1)
+def _encoded(processes: frozenset[int]) -> tuple[bytes, str]:
+    content = msgspec.msgpack.encode(sorted(processes))
+    return content, _digest(content)
 
 
 class Registry:
     def __init__(self, database: Database) -> None:
         self._database = database
+        self._processes: dict[str, frozenset[int]] = {}
+        """By digest, those that `peers` last found."""
 
-    async def heartbeat(self, name: str, address: str, *, draining: bool = False, note: bytes = b"") -> None:
+    async def heartbeat(
+        self,
+        name: str,
+        address: str,
+        *,
+        draining: bool = False,
+        note: bytes = b"",
+        processes: frozenset[int] = frozenset(),
+    ) -> None:
         """Registers the coordinator if it is not listed, and counts a beat.
 
         It writes the name too, in case a stale index has led it to another's row, which then registers again.
         """
         await self._database.write(
-            """INSERT INTO coordinators (name, address, draining, beats, note) VALUES ($1, $2, $3, 1, $4)
-               ON CONFLICT (name) DO UPDATE
-               SET name = $1, address = $2, draining = $3, beats = coordinators.beats + 1, note = $4""",
-            *(name, address, draining, note),
+            f"""INSERT INTO coordinators (name, address, draining, beats, note, processes, processes_digest)
+                VALUES ($1, $2, $3, 1, $4, $5, $6) ON CONFLICT (name) DO UPDATE
+                SET name = $1, address = $2, draining = $3, beats = coordinators.beats + 1, note = $4,
+                    processes_digest = $6, processes = CASE
+                        WHEN coordinators.processes_digest = $6 AND coordinators.beats % {_REWRITE_BEATS} > 0
+                        THEN coordinators.processes ELSE $5 END
+                RETURNING 1""",  # A write that returns no row is followed by a second.
+            *(name, address, draining, note, *_encoded(processes)),
         )
+
+    async def peers(self) -> list[Coordinator]:
+        """As `coordinators`, for one whose own heartbeat has just proven that it talks to the primary.
+
+        It waits for no disk, and fetches only the processes that have changed since the last call.
+        """
+        known = dict(self._processes)
+        rows = await self._database.peek(
+            """SELECT name, address, draining, beats, note, processes_digest,
+                      CASE WHEN {position}($1, processes_digest) = 0 THEN processes END
+               FROM coordinators ORDER BY name""",
+            " ".join(known),
+        )
+        for *_, digest, content in rows:
+            if digest not in known and content and _digest(content) == digest:
+                known[digest] = msgspec.msgpack.decode(content, type=frozenset[int])
+        self._processes = {digest: known[digest] for *_, digest, _ in rows if digest in known}
+        return [
+            Coordinator(name, address, bool(draining), beats, note, known.get(digest, frozenset()))
+            for name, address, draining, beats, note, digest, _ in rows
+        ]
 
     async def coordinators(self) -> list[Coordinator]:
         rows = await self._database.read(

@@ -64,11 +64,13 @@ class Rosters:
     async def current(self) -> Roster | None:
         return await self._current.get(None)
 
-    async def all(self) -> list[RosterRecord]:
+    async def all(self, most_sessions: int = 2**31 - 1) -> list[RosterRecord]:
+        """It counts no more than `most_sessions` open sessions of each."""
         rows = await read_whole(
             self._database,
             f"""SELECT id, {_CONTENT}, id IN ({CURRENT}), created_at, retired_at,
-                       (SELECT count(*) FROM live WHERE live.roster = rosters.id)
+                       (SELECT count(*) FROM (
+                           SELECT 1 FROM live WHERE live.roster = rosters.id LIMIT {most_sessions}) AS x)
                 FROM rosters""",
             [lost("rosters")],
             order="4, 1",
