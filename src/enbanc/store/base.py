@@ -1,6 +1,7 @@
 """The store's one interface, the same over SQLite and PostgreSQL.
 
-Whatever a method returns is durable. Any method but `ledger.append` may raise `Unavailable`.
+Whatever a method returns is durable, unless it says otherwise. Any method but `ledger.append` may raise
+`Unavailable`.
 """
 
 from typing import Self
