@@ -34,6 +34,17 @@ So the test's floor for intact instructions fell from 225 to 217 of 300. "Draft"
 
 ## What held
 
+**Random histories.** Eight users at once went through two gateways, with words that only a Hide masks. They hid, released with old, new and no versions, continued up to three sources, prefilled, deleted and erased choices.
+They used all three OpenAI routes, matters in several spellings, null or absent, and batches whose lines were broken in 14 ways. Meanwhile a gateway was killed, sessions were undeleted, and all sessions were expired through the store's own call. On SQLite the store was restored with the old one as `--removals`.
+A model of the manual said what each session must hide, and was compared with the tokens that were saved for the firms.
+
+Five runs, two of them on PostgreSQL, checked 7,225 sessions. No Hide was lost, and no user met another's. Two runs began on 15a38c7f, and up to 60 previews for each user showed no word after the upgrade that was hidden before. Those two ended at the expiry, by a fault of the script.
+
+The model was twice too strict. It dated a matter's copy of a Hide by its latest use, and so wrongly expected it to outlast an erasure. The five runs let any erasure end a copy.
+It also raised one alarm in those runs: a word that only an unmasked source passed on stayed readable in the part of the prompt that the firms had already got with the parent. That is by design, and the new part hid it.
+
+Not tried: a restore into PostgreSQL, or from a record of removals, amid such histories, and revisions under a chat template in them.
+
 | Tried | Seen |
 | --- | --- |
 | 132 previews by four users, 16 at once | Each had the masks that its text got alone |
