@@ -279,12 +279,12 @@ async def test_rows_are_not_written_off_while_the_archive_cannot_be_searched(tmp
     with Trio(tmp_path) as trio:
         await trio.archived()
         bundles = {file: file.read_bytes() for file in tmp_path.glob("node */archive/backup/*/*F/bundle/1")}
-        for file in bundles:
-            file.write_bytes(b"")
         async with await open_store(trio.address) as store:
             await store.rosters.add(ROSTER)
             session = await written(store)
             await store.database.write("DELETE FROM pages")
+            for file in bundles:  # Not before, since a primary that is whole replaces a damaged backup.
+                file.write_bytes(b"")
             status, shown = await command("repair", "--store", trio.address, "--write-off")
             assert status == 1 and "could not be searched" in shown
             for file, content in bundles.items():
