@@ -92,6 +92,8 @@ At reach 5, eight stand-ins had 6.3% of their tokens refined under `peak`'s sett
 
 **A fault that the tests found.** A session forgot its lost home once a root that the firm owed was decided. With coarse lists another firm's fine list often decides it, before the new home has read anything. Only a root with no list counts now.
 
+**An older one, which the new schedules reached** (seed 3852). A session left an overdue home, for lack of room, to a twin with a lower cap that had already declined its root. That counted as an omission, and the firm was blamed. It now goes back, until the home is taken for hung.
+
 **What stands in the way of 450 bytes.** An entry is 13 bits of id and 8 of code, and over half of the lists are for drafts that lose. A code for ids by frequency would take 9.5 bits, and refining only named tokens would save most of 90 bytes (E). Neither is built.
 
 ## Only changes downwards

@@ -401,8 +401,16 @@ class Homes:
         return moves
 
     def evict(self, slot: int, firm: int, servers: Records) -> bool:
-        """Move a session from a home that omitted its root. False once every server has had its turn."""
+        """Move a session from a home that omitted its root. False once every server has had its turn.
+
+        A home that may have declined it, in favour of a twin that discloses more, has omitted nothing.
+        """
         place, present = self._places[slot, firm], np.flatnonzero(servers[firm]["present"])
+        able = servers[firm]["caps"][:, self._editor.forest.slots[slot]["audit"]] >= place["least_cap"]
+        at_hand = present[able[present] & (servers[firm]["health"][present] < Health.HUNG)]
+        if len(at_hand) and not able[place["home"]]:
+            self.confine(slot, firm, at_hand.tolist())
+            return True
         size = self._editor.forest.slots[slot]["size"]
         place["omissions"] = 1 + place["omissions"] * (place["omitted_size"] == size)
         place["omitted_size"] = size
