@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 
 from enbanc.errors import ConfigError
+from enbanc.store import open_store
+from enbanc.store.backup import backups
 from enbanc.wire.channel import Channel
 from enbanc.wire.identity import certificates
 from enbanc.wire.identity.authority import Authority
@@ -58,6 +60,20 @@ async def test_revoking_ends_the_connection_and_bars_the_next(court: Court) -> N
     assert "revoked" in (await (await court.join(HELLO, credentials)).got.get()).reason
     await court.join(HELLO)
     await until(lambda: court.panel.seats)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-23: no state that it reads has that list")
+async def test_a_revocation_that_a_restore_lost_still_bars_the_firm(court: Court, tmp_path: Path) -> None:
+    """The coordinator's folder is as old as the backup."""
+    credentials = court.issue(Role.FIRM, "a")
+    await backups.back_up(str(tmp_path / "store.db"), backup := tmp_path / "backup")
+    court.authority.revoke("a")
+    await court.store.registry.put(REVOCATIONS_DOCUMENT, court.authority.revocations())
+    await backups.restore(backup, restored := str(tmp_path / "restored.db"), removals=None)
+    async with await open_store(restored) as court.store:
+        court.restart()
+        await court.links.trust.review_revocations()
+        assert await (await court.join(HELLO, credentials)).got.get() != SERVE
 
 
 async def test_a_revoked_coordinator_stays_revoked_after_an_older_list_and_a_restart(court: Court) -> None:

@@ -2,12 +2,14 @@
 
 import itertools
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from enbanc.coordinator.placement import homes
 from enbanc.coordinator.trees import FORMERS
+from enbanc.coordinator.verify.states import FOLLOWED_UP
 from enbanc.decoding.coarse import COARSE, FINE
 from enbanc.decoding.codes import MAX_CODE, least_bits
 from enbanc.domain.settings import Reconstruction, Settings
@@ -79,6 +81,46 @@ def test_every_token_is_the_references_under_all_reconstructions_with_penalties_
     )
     assert any((columns.levels == COARSE).any() for *_, columns, _ in rig.answers)
     assert rig.engine.counters["refined"]
+
+
+def lose_servers_that_owe_fine_lists(seed):
+    """Returns how many were lost between a coarse list and the fine one. Some had just gone wrong."""
+    choose = random.Random(seed)
+    weights, servers = choose.choice([(1, 1, 1), (1, 2, 5), (1,), (1000, 1)]), choose.choice([1, 2, 3])
+    models, drafter = [Near(firm) for firm in range(len(weights))], choose.choice([None, Near(9)])
+    rig = Rig(weights, models=models, servers=servers, drafter=drafter, tuning=ALWAYS, probed=True)
+    requests = [
+        Settings(seed=choose.getrandbits(50), max_tokens=20, temperature=choose.choice([0, 0.05, 1]))
+        for _ in range(choose.choice([2, 20]))
+    ]
+    for number, settings in enumerate(requests):
+        rig.engine.open(str(number), PROMPT, 0, settings, 0)
+    lost = 0
+    for _ in range(60):
+        rig.run(choose.random(), steps=1)
+        editor, link = rig.engine._editor, choose.randrange(len(rig.scorers))
+        cells = editor.cells[editor.forest.nodes["size"] > 0, link // servers]
+        owed = (
+            (cells["state"] == FOLLOWED_UP) & (cells["level"] == COARSE) & (cells["server"] == link % servers)
+        )
+        if owed.any() and choose.random() < 0.5:
+            if choose.random() < 0.5:
+                with mock.patch.object(models[link // servers], "style", 77):
+                    rig.score(link)
+                rig.deliver(link)
+            rig.restart(link, choose.choice([40, 1000]))
+            lost += 1
+    rig.run(seed)
+    assert not (rig.halted or rig.engine.disputes or rig.engine.sessions)
+    assert [rig.written[str(at)] for at in range(len(requests))] == [
+        rig.expected(PROMPT, x) for x in requests
+    ]
+    return lost
+
+
+@pytest.mark.heavy
+def test_a_server_that_is_lost_between_a_coarse_list_and_the_fine_one_changes_no_token():
+    assert sum(map(lose_servers_that_owe_fine_lists, range(12))) > 12
 
 
 def test_fine_lists_come_without_scoring_again_and_only_once_vouched_for():

@@ -164,6 +164,19 @@ async def test_a_waiting_session_is_not_sent_if_nothing_knows_whether_it_was_wit
         assert [found[name].finish_reason for name in (running, clear, masked)] == [None, ending, ending]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LEAK-23: open sessions carry on")
+async def test_a_waiting_session_that_a_lost_rule_had_failed_is_not_sent(
+    rig: Rig, tokenizer: Tokenizer
+) -> None:
+    waiting = await rig.user.create(prompt="The heron pays")
+    await backups.back_up(OLD, BACKUP)
+    await backups.back_up(OLD, Path("earlier record"), removals_only=True)
+    await rig.admin.call("PUT", RULES, json={"always": True, "user": (await rig.user.get("/v1/me"))["id"]})
+    async with restored(tokenizer, "earlier record") as new:
+        ends = [(await each.store.sessions.get(waiting)).finish_reason for each in (rig, new)]
+    assert ends == ["failed", "failed"]
+
+
 @pytest.mark.heavy
 async def test_a_restore_says_how_many_sessions_it_failed(rig: Rig) -> None:
     running, *_ = [await rig.user.create() for _ in range(3)]

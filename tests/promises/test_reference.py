@@ -26,7 +26,8 @@ async def test_output_matches_the_reference_for_a_seed_k_and_worker_set(
     start_cluster: Callable[..., Cluster],
 ) -> None:
     async with Witness(start_cluster(UNEVEN, *UNCAPPED)) as user:
-        bodies = [request(number, max_tokens=24, **settings) for number, settings in enumerate(GRID)]
+        exact = [x | {"k": 1} for x in GRID if (x["k"], x["reconstruction"]) == (2, Reconstruction.EXACT)]
+        bodies = [request(number, max_tokens=24, **settings) for number, settings in enumerate(GRID + exact)]
         transcripts = await user.write(bodies)
         await user.assert_right(transcripts)
     assert len({transcript.text for transcript in transcripts}) > len(GRID) // 2

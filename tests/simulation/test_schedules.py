@@ -11,6 +11,7 @@ from dataclasses import replace
 import pytest
 
 from enbanc.coordinator.placement import homes
+from enbanc.coordinator.trees import Editor
 from enbanc.decoding.arrays import Records
 from enbanc.forest.work import STAND_IN
 from tests.sabotage import builds
@@ -43,6 +44,12 @@ def test_a_few_storms_reach_every_kind_of_refusal_and_every_limit() -> None:
     refusals = {"refused", "work refused", "answer refused", "in doubt", "stale receipt"}
     limits = {"held back", "waited for room", "capped"}
     assert storms(range(60)).keys() - {"awaited a server"} == {"tokens", *refusals, *limits}
+
+
+@pytest.mark.heavy
+def test_storms_with_only_fine_lists_as_at_a_quiet_coordinator(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Editor, "allow_coarse", lambda *_, coarse: None)
+    assert storms(range(60))["tokens"] > 60
 
 
 @pytest.mark.heavy

@@ -100,17 +100,17 @@ async def test_a_changed_value_is_neither_served_nor_copied_nor_dropped_without_
 
 @pytest.mark.heavy
 @pytest.mark.parametrize(
-    ("relation", "old", "new"),
+    ("relation", "column", "old", "new"),
     [
-        ("precedents", b"Rent is 100", b"Rent is 900"),
-        ("users", b"firm-00", b"firm-01"),
-        ("documents", b"note-3", b"note-2"),
-        ("documents_pkey", b"note-3", b"note-2"),
+        ("precedents", "created_at", b"Rent is 100", b"Rent is 900"),
+        ("users", "name", b"firm-00", b"firm-01"),
+        ("documents", "content", b"note-3", b"note-2"),
+        ("documents_pkey", "", b"note-3", b"note-2"),
     ],
     ids=["value", "label", "into its neighbour's key", "index"],
 )
 async def test_a_bit_that_flips_in_postgres_is_neither_served_nor_copied(
-    tmp_path: Path, relation: str, old: bytes, new: bytes
+    tmp_path: Path, relation: str, column: str, old: bytes, new: bytes
 ) -> None:
     async def questions(store: Store) -> list[object]:
         asking = (
@@ -129,11 +129,13 @@ async def test_a_bit_that_flips_in_postgres_is_neither_served_nor_copied(
             await backups.back_up(address, nightly := tmp_path / "nightly")
             right, good = await questions(store), nightly.read_bytes()
             server.change(f"enbanc.{relation}", old, new)
-            assert all(
-                isinstance(x, Damaged) or x == y for x, y in zip(await questions(store), right, strict=True)
-            )
+            answers = await questions(store)
+            assert all(isinstance(x, Damaged) or x == y for x, y in zip(answers, right, strict=True))
             assert await repair.check(address)
             if relation in layout(MIGRATIONS):
+                assert isinstance(answers[("precedents", "users", "documents").index(relation)], Damaged)
+                with pytest.raises(Damaged):  # No write blesses the damage.
+                    await store.database.write(f"UPDATE {relation} SET {column} = {column}")
                 with pytest.raises(Damaged):
                     await backups.back_up(address, nightly)
                 assert nightly.read_bytes() == good
