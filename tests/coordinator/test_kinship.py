@@ -76,6 +76,18 @@ def test_a_session_that_went_back_to_the_queue_does_not_count_its_own_reading_as
         assert sharing.cached_tokens("s") == cached
 
 
+def test_nor_does_one_that_began_again_because_a_server_failed_its_probe():
+    sharing = opened(OWN)
+    for firm in range(2):
+        sharing.engine.attach(firm, firm, 0, max_entries=128, audits=True)
+    for now, reused in (0, 40), (1, len(OWN) - 1):
+        sharing.engine.step(now)
+        for firm in "ab":
+            sharing.hear(firm, Reused({handle_of("s"): reused}))
+        assert sharing.cached_tokens("s") == 40
+        sharing.engine.distrust()
+
+
 def test_cached_tokens_are_those_that_no_firm_had_to_read():
     sharing = opened(OWN)
     counts = []

@@ -422,7 +422,7 @@ class Engine:
             entry.slot = slot = self._editor.open(*entry.arrival)
             self._names[slot] = entry.session
             self.fairness.seat(slot, entry.user, entry.arrival, charged=entry.charged)
-            entry.charged = entry.has_run = True
+            entry.charged, entry.seatings = True, entry.seatings + 1
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
             own = handle_of(entry.session) if entry.has_waited else None

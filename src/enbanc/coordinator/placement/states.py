@@ -122,7 +122,8 @@ class Entry:
     """How often its first token has been drawn again, under rule 3."""
     needs_proofs: bool = False
     """Whether its plain `k` has proved to be above a firm's cap."""
-    has_run: bool = False
+    seatings: int = 0
+    """How often it has been given a slot."""
     borrows: bool = False
     """Whether it passed a session that awaits room, and so has no turn of its own."""
     out_of_time: bool = False
@@ -134,7 +135,8 @@ class Entry:
 
         What the firms had cached is given back only with that token, so it must not wait for its own charge.
         """
-        return bool(self.servers) or (self.has_run and len(self.tokens) <= self.prompt + bool(self.redraws))
+        has_no_token = len(self.tokens) <= self.prompt + bool(self.redraws)
+        return bool(self.servers) or (self.seatings > 0 and has_no_token)
 
 
 class States:

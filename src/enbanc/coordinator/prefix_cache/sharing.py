@@ -82,12 +82,13 @@ class Sharing:
     def hear(self, firm: str, reused: Reused) -> None:
         """A session that begins again reuses its own reading, which spared nobody any.
 
-        So does one that draws its first token again. Leaving the queue for the first time takes one epoch.
+        So does one that gets a slot again, as after a redraw or a doubt of a server. Leaving the queue for
+        the first time takes one epoch.
         """
         for handle, tokens in reused.tokens.items():
             if followed := self._followed.get(handle):
                 entry = followed.panel.engine.states.entries.get(followed.session.id)
-                if entry and not entry.redraws and followed.session.epoch <= 1:
+                if entry and entry.seatings <= 1 and followed.session.epoch <= 1:
                     followed.reused[firm] = max(followed.reused.get(firm, 0), tokens)
 
     def cached_tokens(self, session_id: str) -> int:
