@@ -224,6 +224,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses |
 | [check-models](check-models.md) | Thoughts, votes and lasting disputes under neighbouring inputs, which found a leak and three regressions |
 | [check-names](check-names.md) | Hides, names and the name search under neighbouring inputs, which found two leaks and a regression |
+| [check-faults](check-faults.md) | Late probes and coarse lists under faults, and a verdict on each changed fault test |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release |
 | [deployment](deployment.md) | What went wrong in following the deployment guide |
 

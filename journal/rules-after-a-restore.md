@@ -18,6 +18,6 @@ LEAK-23, which [was half mended](bug-leak-23-forgotten-hides.md) before.
 **A lost revocation of a certificate** takes a store and a coordinator's folder that both predate it, since the authority's folder and each coordinator's keep the list too. The same command vouches for it, the status asks until then, and such a firm meanwhile gets only masked prompts.
 Shutting every firm out until the command would close it wholly. That was not built, since open sessions must carry on after a restore. The manual has the step.
 
-**Limit.** A session that was saved unmasked before the lost rule, and had no token yet, still runs, where the rule would have failed it. Only a restore with no later state fails those.
+**Limit.** A session that was saved unmasked before the lost rule, and had no token yet, still runs, where the rule would have failed it. Only a restore with no later state fails those. [Failing them always was tried](check-faults.md#what-is-left-of-leak-23). This and the lost revocation are among the known issues.
 
 **Tests.** `test_a_later_masking_rule_holds_after_a_restore`, which was expected to fail, and tests/lab/test_going_back.py for the real commands.
