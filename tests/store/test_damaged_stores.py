@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from enbanc.store import Damaged, Store, StoreError, open_store
+from enbanc.store.address import is_postgres
 from enbanc.store.backup import backups
 from enbanc.store.database import DropTrigger, Reader, closing
 from enbanc.store.integrity import repair
@@ -214,7 +215,8 @@ async def test_a_lost_trigger_is_named_and_makes_no_deletion_a_lie(
 ) -> None:
     await begin_batch(store)
     await store.database.define([DropTrigger("erase_file")])
-    assert await repair.check(address) == [("database", "trigger erase_file")]
+    dropped = ["trigger", "function"] if is_postgres(address) else ["trigger"]
+    assert await repair.check(address) == [("database", f"{kind} erase_file") for kind in dropped]
     with pytest.raises(Damaged, match="erase_file"):
         await open_store(address)
     await store.files.delete(FILE)

@@ -198,10 +198,15 @@ async def _take(
     async with _existing(address) as source:
         stamp = _in_use(await stamp_of(source), address)._replace(taken_at=taken_at)
         await _require_version(source, len(migrations))
-        if kind == FULL:
-            damaged = await copying.copy_all(source, target, tables, progress)
-        else:
-            damaged = await copying.copy_record(source, target, tables)
+        try:
+            if kind == FULL:
+                damaged = await copying.copy_all(source, target, tables, progress)
+            else:
+                damaged = await copying.copy_record(source, target, tables)
+        except StoreError as error:
+            if not (sqlite_path(address) or isinstance(error, SnapshotLost)):
+                await _require_unmigrated(address, len(migrations))  # A migration may have dropped a table.
+            raise
     if not sqlite_path(address):
         await _require_unmigrated(address, len(migrations))
     registry = Registry(target)
