@@ -17,7 +17,7 @@ The tester was a model, which wrote none of [protocol 5](protocol-5.md) or the s
 | A damaged answer gets a refusal | Protocol | Read, and `test_fuzz.py` |
 | The five main promises, through any crash | The brief | All runs |
 
-Reading found no way to a wrong token or a hang. These were suspected, and are guarded:
+Reading found no way to a wrong token or a hang. It missed [a false omission beside a capped twin](protocol-5.md#coarse-lists), which the simulation found. These were suspected, and are guarded:
 
 - Asking early for fine lists clears a verdict, and would hang if no firm then owed one. It is done only where there is no verdict yet.
 - A server that owes only a probe or a fine list could be blamed for an omission. It counts as done only from the answer that vouches.
@@ -40,7 +40,7 @@ Each run had three firms of two servers with weights 1, 2 and 1, two coordinator
 | 5 | SQLite | 12 go wrong after their batch's probe, and a coordinator is killed | 953 | 133,436 | 18: likewise |
 | 6 | PostgreSQL | 7, of coordinators, servers and the primary | 390 | 55,192 | 19 |
 
-Runs 1 and 2 had `2d209466` with the [new reading of standings](store-at-scale.md) merged in. Runs 5 and 6 had `86219645` with the first fix below. Runs 3 and 4 had no batch, and run 6 no contracts.
+Runs 1 and 2 had `2d209466` with the [new reading of standings](store-at-scale.md) merged in. Runs 5 and 6 had `86219645` with the first fix below. All had lasting Hides. Runs 3 and 4 had no batch, and run 6 no contracts.
 
 In runs 3 to 5 a script outside the project made a worker's model lower the best code of every list, from a signal on. It hit one server, or both of a firm at once.
 **The first attempt was too kind.** The probe in that same batch went wrong too, so the wrong lists need never have left. In runs 4 and 5 the first wrong batch spared its probe. That gave 3,321 wrong lists in 21 passes, and none decided a token. Over 4,000 answers in each of those runs carried fine lists.
@@ -71,6 +71,12 @@ The longest pause was 1.7 s while every firm lacked a server, and 23 s when ever
 | `upgrade/test_masked_sessions.py` | One new field | As strict |
 | `test_a_lone_server_that_goes_wrong…`, `test_a_stall_moves_nothing`, `test_copies_for_a_false_alarm…` | See [protocol 5](protocol-5.md#changed-fault-tests) | As strict for the new design. The last has longer sessions, and a new check that they still run |
 | `test_six_firms_upgrade…` | The new procedure, marked `timed` | The same limits, with one pause fewer excused |
+| `test_rows_are_not_written_off…` | The backups are blanked after the rows go | As strict. Its assertions are the same, and it now surely has a damaged backup |
+| `replica/conftest.py`, `test_pulse.py` | A wait before the first test; renamed mocks | As strict. No assertion or limit changed |
+| `test_lost_references.py` | Now `test_lost_scopes.py` | As strict for lasting Hides. The references are gone, and each witness that is left is lost in turn |
+| `test_choice_orders.py` | A new model, with expiry, erasure and failed lines | Stricter about leaks, with the same seeds and steps. **Weaker** in that a continuation could hide anything. It may now hide only what its parent hid or its matters may |
+| `test_undelete.py`, `test_later_outcomes.py` | No refusal for later Hides | As strict. They assert that those Hides are kept |
+| `test_abandoned_searches…` | Replaces a test of threads | As strict about other users, whose order it now checks. One user's abandoned searches may hold two searchers of three, where they held one thread |
 | `docs/guarantees.md` | Probes, and weights | No weaker. Wrong scores may now be sent, but the answer is still "No". The row for weights is new |
 
 Two tests of damaged stores were failing on PostgreSQL:

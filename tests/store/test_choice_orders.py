@@ -59,7 +59,9 @@ class Model:
     heeded: dict[str, set[str]] = field(default_factory=dict)
     """The matters whose Hides bind each draft's continuations. "" is no matter."""
     tainted: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
-    """The terms that each matter may hide. A first draft sends all others."""
+    """The terms that each matter may hide. A draft that heeds it sends all others."""
+    masked: dict[str, set[str]] = field(default_factory=dict)
+    """The terms that each draft hid. Its continuations may too."""
     continued: int = 0
     """How many continuations there were. Each may have given its matter a Hide that she has not seen."""
     restores: int = 0
@@ -94,13 +96,14 @@ class Model:
         if request.body["mask"] is not False or self.restores:  # The restore gives her firm a masking rule.
             assert not clear & {each.term for each in standing}, "a Hide was lost, or taken back unseen"
             assert not is_fresh or request.release - request.hide <= clear, "a fresh release was ignored"
-            assert parent or clear >= SPELLINGS.keys() - self.tainted[own], "a Hide came from elsewhere"
+            possible = self.masked.get(parent, set()).union(*(self.tainted[each] for each in heeded))
+            assert clear >= SPELLINGS.keys() - possible, "a Hide came from elsewhere"
             if own and parent:  # A matter keeps the Hides that it has had to heed.
                 self.hide(own, {x.term for x in standing} - {x.term for x in standing if x.matter == own})
                 self.tainted[own] |= SPELLINGS.keys() - clear
                 self.continued += 1
         if request.route == "sessions":
-            self.heeded[session] = heeded
+            self.heeded[session], self.masked[session] = heeded, SPELLINGS.keys() - clear
 
     def erase(self, request: Request) -> None:
         own = request.body["matter"].lower()
