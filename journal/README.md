@@ -17,8 +17,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [accept-rule](accept-rule.md) | Shared noise picks each token, and a draft is accepted only if it is equal | Yes |
 | [reconstructions](reconstructions.md) | `exact` is the default, beside two plain reconstructions | Yes |
 | [upload-rules](upload-rules.md) | Which entries a first list holds, and their encoding | Yes; [disclosure](disclosure.md) changed the follow-ups |
-| [disclosure](disclosure.md) | Follow-ups name tokens, so a cap of 128 suffices | Yes; [ties](bug-wrong-17-ties.md) are now proven by rank |
-| [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes, once [the firm's other servers](bug-wrong-16-absent-server.md) have failed too |
+| [disclosure](disclosure.md) | Follow-ups name tokens, so a cap of 128 suffices | Yes; [ties](bugs/coordinators/wrong-17-ties.md) are now proven by rank |
+| [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes, once [the firm's other servers](bugs/coordinators/wrong-16-absent-server.md) have failed too |
 | [penalties](penalties.md) | Penalties act on the blend, and a session can stop at its clause's end | Yes |
 | [evaluating](evaluating.md) | The blend's loss is measured without showing any firm's | Yes |
 | [firms-scores](firms-scores.md) | A lawyer gets no number that comes from scores, and no vote among unequal weights | Yes |
@@ -31,8 +31,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [learnt-odds](learnt-odds.md) | A guess's chance is learnt from verdicts | Yes |
 | [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
 | [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
-| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but room is now [leased](bug-stop-4-big-sessions-not-alone.md) |
-| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bug-stop-new-negative-penalties.md) now costs more |
+| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but room is now [leased](bugs/servers/stop-4-big-sessions-not-alone.md) |
+| [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bugs/coordinators/stop-new-negative-penalties.md) now costs more |
 | [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
 | [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
 | [entropy](entropy.md) | Drafts chosen by chance times entropy gain 0.7% | Not built |
@@ -41,10 +41,10 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The homes; [every session now has a copy](bug-stop-5-copies.md) |
+| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The homes; [every session now has a copy](bugs/coordinators/stop-5-copies.md) |
 | [spans](spans.md) | Each coordinator keeps to a few groups of servers | Yes |
-| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bug-stop-5-copies.md) |
-| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bug-stop-5-copies.md) |
+| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bugs/coordinators/stop-5-copies.md) |
+| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bugs/coordinators/stop-5-copies.md) |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
 | [lasting-disputes](lasting-disputes.md) | A firm's servers hold a dispute until it is settled, and a barred one pins nothing | Yes |
 | [weight-digests](weight-digests.md) | A worker digests its weights every 10 s | Yes |
@@ -53,7 +53,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 | [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
 | [bad-runs](bad-runs.md) | A server's costs are fitted so that no stall misleads it for long; even placement gains little | Yes |
-| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bug-stop-12-hung-servers.md) adds to it |
+| [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bugs/coordinators/stop-12-hung-servers.md) adds to it |
 | [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
 | [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes. New servers now [wait beside the old](../docs/protocol.md#versions) |
 | [protocol-5](protocol-5.md) | Probes go in the next batch, first lists are coarse, and only changes go down | Yes |
@@ -82,7 +82,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [kernels](kernels.md) | A stand-in chooses its list without a dense row, and proofs cost less | Yes; its timings are of the first scheduler |
 | [nucleus](nucleus.md) | `top_p` and long prefixes are cheap in the stand-ins | Yes |
 | [transformers](transformers.md) | A network runs in one fixed order of arithmetic, so its bits never vary | The arithmetic; [traced-networks](traced-networks.md) replaced how it runs |
-| [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes; the [fingerprint](bug-wrong-6-fingerprint.md) now covers that record |
+| [traced-networks](traced-networks.md) | A network is recorded once, and run by our own kernels | Yes; the [fingerprint](bugs/models/wrong-6-fingerprint.md) now covers that record |
 | [architectures](architectures.md) | Windows are read from masks, routers are traced, and LongRoPE has a cache for each set of factors | Yes |
 | [16-bit-state](16-bit-state.md) | Keys and values are float16, and old fingerprints keep float32 | Yes |
 | [integer-weights](integer-weights.md) | 8- and 4-bit weights whose sums are the same in any order | Yes |
@@ -120,11 +120,11 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bug-leak-4-stale-preview.md) |
+| [page](page.md) | The page's fields, provenance, export and revisions | Yes; [sign-in](sign-in.md) adds to signing out, and a start is [held to its preview](bugs/masking/leak-4-stale-preview.md) |
 | [contracts-on-the-page](contracts-on-the-page.md) | Reading ahead is a hidden session | Yes |
 | [unfinished-revisions](unfinished-revisions.md) | A revision's limit, and where a cut-off one broke off | The limit |
 | [stopped-revisions](stopped-revisions.md) | A revision that broke off changes nothing | Yes |
-| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bug-leak-7-older-release.md) and [a key for each matter](bug-leak-12-labels.md) replaced "Her latest choice" |
+| [masking](masking.md) | Rules and a small model find names, on one folded view of the text | From "One folded view" on, but [stamps](bugs/masking/leak-7-older-release.md) and [a key for each matter](bugs/store/leak-12-labels.md) replaced "Her latest choice" |
 | [possible-verbs](possible-verbs.md) | A word that may be a verb or part of a name is hidden, named, and released alone | Yes |
 | [respelt-placeholders](respelt-placeholders.md) | A known placeholder in another spelling is put back if it has brackets, and else pointed out | Yes |
 | [escapes](escapes.md) | A text is searched after each layer of escapes, and without each kind | Yes |
@@ -135,23 +135,23 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [names-and-nothing-else](names-and-nothing-else.md) | A first word stays out of a name only if it is surely a verb, and a party has one number | Yes |
 | [documents](documents.md) | Files are read as a reader sees them, with a remark on what is left out | Yes |
 | [markdown-subset](markdown-subset.md) | Markdown is a stated subset | Yes |
-| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes, but [every sign-in now asks for a login](bug-leak-5-provider-not-asked.md) |
+| [sign-in](sign-in.md) | A sign-in gives an ordinary key, which expires | Yes, but [every sign-in now asks for a login](bugs/sign-in/leak-5-provider-not-asked.md) |
 | [fresh-logins](fresh-logins.md) | The gateway demands a recent login and spends it once, and which cases nobody can tell apart | Yes |
 
 ### The store and faults
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [store](store.md) | SQLite and PostgreSQL share their SQL and the layout of tokens | Yes; the record of removals now [names what it holds](bug-leak-1-removals-record.md) |
+| [store](store.md) | SQLite and PostgreSQL share their SQL and the layout of tokens | Yes; the record of removals now [names what it holds](bugs/store/leak-1-removals-record.md) |
 | [store-at-scale](store-at-scale.md) | Provenance is stored as changes, and polls read only what has changed | Yes |
 | [sqlite](sqlite.md) | SQLite's statements run in child processes | Yes |
-| [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes, but an asynchronous standby is now [refused too](bug-loss-6-asynchronous-standby.md), and a backup is [one moment](bug-loss-9-backup-is-one-moment.md) |
+| [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes, but an asynchronous standby is now [refused too](bugs/store/loss-6-asynchronous-standby.md), and a backup is [one moment](bugs/store/loss-9-backup-is-one-moment.md) |
 | [offsite-single-objects](offsite-single-objects.md) | No single object off site bars every restore (LOSS-65) | Yes |
 | [rules-after-a-restore](rules-after-a-restore.md) | A restore that may have lost a masking rule masks everybody, until the operator says otherwise (LEAK-23) | Yes |
 | [lost-catalogue](lost-catalogue.md) | The check holds PostgreSQL's catalogue against itself (STOP-95), and one gateway runs it | Yes |
 | [page-checksums](page-checksums.md) | A PostgreSQL without checksums of pages is refused (WRONG-100, STOP-91) | Yes |
 | [retention](retention.md) | A session ages by minutes of service, and not by dates | Yes |
-| [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes, with new rules for [rewinds](bug-loss-1-rewind.md), [the leader key](bug-loss-2-leader-key.md), [timelines](bug-loss-3-timelines.md) and [pages](bug-loss-7-blank-page.md) |
+| [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes, with new rules for [rewinds](bugs/replicated-store/loss-1-rewind.md), [the leader key](bugs/replicated-store/loss-2-leader-key.md), [timelines](bugs/replicated-store/loss-3-timelines.md) and [pages](bugs/replicated-store/loss-7-blank-page.md) |
 | [half-working](half-working.md) | A primary that half works is replaced too | Yes |
 | [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | Yes, as "The redesign" leaves it |
 | [takeovers-back-off](takeovers-back-off.md) | Circles of takeovers end, and real ones are no slower | Yes |
@@ -230,12 +230,12 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 ## Bugs
 
-Each `bug-*.md` records one cause of a bug. They have [an index of their own](bugs.md), by kind:
+Each file under `bugs/` records one cause of a bug, in the folder of the area whose tests guard it. They have [an index of their own](bugs/README.md), by kind:
 
 | Kind | Means |
 | --- | --- |
-| [Losses](bugs.md#losses) | Something confirmed was lost or undone, or a store or backup failed its owner |
-| [Wrong answers](bugs.md#wrong-answers) | A text or an answer was wrong |
-| [Leaks](bugs.md#leaks) | A hidden name got out, or the wrong person got in |
-| [Stops](bugs.md#stops) | Something crashed or hung |
-| [Others](bugs.md#others) | Some other promise was broken |
+| [Losses](bugs/README.md#losses) | Something confirmed was lost or undone, or a store or backup failed its owner |
+| [Wrong answers](bugs/README.md#wrong-answers) | A text or an answer was wrong |
+| [Leaks](bugs/README.md#leaks) | A hidden name got out, or the wrong person got in |
+| [Stops](bugs/README.md#stops) | Something crashed or hung |
+| [Others](bugs/README.md#others) | Some other promise was broken |

@@ -11,7 +11,7 @@ Each was tried on a tiny Llama with PEFT 0.22: its factors were perturbed, saved
 | Start or variant | Largest relative difference | Now |
 | --- | --- | --- |
 | `true`, `false`, `gaussian`, `eva`, `orthogonal`, `mica`, `nora`, VeLoRA, MonteCLoRA | 0.3 to 0.5%, which float16 states explain | Served |
-| KaSA | 0.6% | As [PiSSA](bug-wrong-65-unportable-adapters.md) |
+| KaSA | 0.6% | As [PiSSA](bugs/models/wrong-65-unportable-adapters.md) |
 | CorDA, Astra, LoftQ | Not run: they need data or settings to start | Refused |
 | Block-diagonal LoRA | It could not be traced | Refused |
 

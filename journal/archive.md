@@ -1,6 +1,6 @@
 # An archive, so that a blank page loses nothing for good
 
-**Problem.** [The check of pages](bug-loss-7-blank-page.md) runs a minute apart. If the primary writes to a blank page before that, it logs `INSERT+INIT` with no image of the page, and the standbys erase their good copy.
+**Problem.** [The check of pages](bugs/replicated-store/loss-7-blank-page.md) runs a minute apart. If the primary writes to a blank page before that, it logs `INSERT+INIT` with no image of the page, and the standbys erase their good copy.
 A trial with 1,001 rows left 985 on the primary, on a standby, and in a log replayed to its end. A restore to just before the write lost everything later. Only that copy *merged* with the primary gave all 1,001.
 The inventory says which rows are lost and merges a copy. This entry is about where the copy comes from.
 

@@ -33,7 +33,7 @@ Schema 7 took 0.8 to 1.8 s on SQLite and 2.7 to 4.8 s on the replicated store, f
 | The two raw queries of `test_pages.py`, now `test_lost_pages.py` | Stricter, since it demands every answer and equal counts on all nodes. But the first answers after the harm, the old test's very point, were not compared. They are now |
 | `test_a_record_that_nothing_vouches_for_is_not_trusted`, and the record that ends in a later timeline | As strict. They were expected failures. They now accept "unverified", but go on to demand that another seal condemns the wrong bit |
 | The other tests of outcomes | The same assertions after a trusted first seal, and three more that the result is verified or not |
-| The model of elections | The same seeds and faults. Its upgrades from 0.2.0 went with nothing in their place, so [a guard and its test](bug-loss-3-timelines.md) were added |
+| The model of elections | The same seeds and faults. Its upgrades from 0.2.0 went with nothing in their place, so [a guard and its test](bugs/replicated-store/loss-3-timelines.md) were added |
 | The model of choices | Wider, but it had dropped lost writes, lost answers and late landings. They are back |
 | Restores and damaged texts | As strict. The two deleted tests were of mechanisms that are gone |
 | Upgrades | `test_stores.py` lacked 0.3.0, and has it now |

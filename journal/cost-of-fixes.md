@@ -33,7 +33,7 @@ Those under way are protected as before, and a full cluster writes about 4% less
 | eef3d79d | 16.45, 17.14, 16.02 | 19.25, 20.33, 20.27 | 3.08, 3.43, 3.57 s | 2.91, 2.97, 3.16 s | 84, 96, 103 |
 | 6a03cde2 | 14.12\*, 16.73, 16.35 | 16.73\*, 19.69, 19.30 | 4.02, 3.37, 3.77 s | 2.64, 2.36, 1.69 s | 0, 0, 0 |
 
-By the logs, the killed node was the primary in the first six runs. The last row ran alone on another such machine, with `--compare 3`, so its speeds are no comparison. No compared session differed from the reference. The queue was [STOP-79](bug-stop-79-failover-queues.md).
+By the logs, the killed node was the primary in the first six runs. The last row ran alone on another such machine, with `--compare 3`, so its speeds are no comparison. No compared session differed from the reference. The queue was [STOP-79](bugs/admission/stop-79-failover-queues.md).
 
     ./run bench workday --conditions large-models --seed 1 --compare 3 --window 60
 

@@ -2,7 +2,7 @@
 
 **Problem.** A model that tested the release ran `worker check` on a PiSSA adapter whose base lay in a folder of mode 700. That left a file of residuals which every account could read. With the adapter it gave 14 of 14 adapted matrices.
 
-**Cause.** The file took the modes of the base's files, and ignored the folders above them. [LEAK-25's fix](bug-leak-25-guarded-folders.md) for `quantize` looked at one folder only, and `train` and `distil` at none.
+**Cause.** The file took the modes of the base's files, and ignored the folders above them. [LEAK-25's fix](bugs/models/leak-25-guarded-folders.md) for `quantize` looked at one folder only, and `train` and `distil` at none.
 
 **Rule.** One function, `guard_like`, walks from each source file up to the root, through links. If any step keeps others out, what is made does too. Residuals, quantized models, tuned drafters and stand-ins on a firm's own base all pass through it. Each load applies it to residuals that exist already, so those of the last release are closed.
 

@@ -1,6 +1,6 @@
 # Any escape may be there by chance
 
-Bug: LEAK-94. It replaces the fixes of [LEAK-88](bug-leak-88-more-escapes.md) and [LEAK-91](bug-leak-91-false-escapes.md).
+Bug: LEAK-94. It replaces the fixes of [LEAK-88](bugs/masking/leak-88-more-escapes.md) and [LEAK-91](bugs/masking/leak-91-false-escapes.md).
 
 **The problem.** A tester, a model, hid four names and drafted from texts that one standard encoder had escaped. Three reached the firms. In `json.dumps` of `C:\clients\nestlé`, the first layer reads rightly, but only the last was searched, where `\n` had taken the name's first letter. And `\xc3\xa9` was read as two letters of Windows-1252. A mail's `=FC` was not read at all.
 

@@ -83,7 +83,7 @@ follow it, but etcd has no majority with which to admit a new member. That cure 
 - On real nodes, with restarted nodes trusted, the old-disk test fails with a read that goes back in time.
 - After the fix, 20 rounds of random overlapping faults on PostgreSQL 18 lost nothing and always recovered unaided (`tests/replica/soak.py`, seed 3).
 
-A deposed primary could take a vacant leader key. That was later [reproduced and fixed](bug-loss-2-leader-key.md).
+A deposed primary could take a vacant leader key. That was later [reproduced and fixed](bugs/replicated-store/loss-2-leader-key.md).
 
 ## A damaged disk
 
@@ -104,7 +104,7 @@ runs but lets nobody in. So each start is followed by one login, and a database 
 
 A damaged node's vote counts only while no other is empty. The files stay where they are until a copy has replaced them, so a wrong verdict can be undone by a restart.
 
-**Left open.** A bad page in a table was not looked for [until later](bug-loss-7-blank-page.md). A former primary whose log is cut
+**Left open.** A bad page in a table was not looked for [until later](bugs/replicated-store/loss-7-blank-page.md). A former primary whose log is cut
 short after its last checkpoint opens, and is taken for an old disk.
 
 ## What each fault cost
@@ -131,7 +131,7 @@ These limits hold in 0.4.0, beside those in the manual.
 
 - Of three nodes, all must vote if a new primary fails while the former one is being rewound.
 - A page or a part of `pg_xact` that goes bad while its node runs is found by the next check, a minute or more later. Reads of its rows get errors meanwhile. Rows that the primary overwrites in that time come back from the archive.
-- While another client of the database has over 64 savepoints that write in one transaction, a new copy does not open. A node that restarts replays its log from before them. If it no longer has that log, after a gigabyte, it cannot vote, and after a power cut the store stays down. enbanc uses no savepoints. Later releases [end such transactions](bug-stop-35-bounded-stop.md).
+- While another client of the database has over 64 savepoints that write in one transaction, a new copy does not open. A node that restarts replays its log from before them. If it no longer has that log, after a gigabyte, it cannot vote, and after a power cut the store stays down. enbanc uses no savepoints. Later releases [end such transactions](bugs/replicated-store/stop-35-bounded-stop.md).
 - If a page of data has a wrong checksum on the primary, no copy succeeds while the third node is down.
 - A database that 0.2.0 made is checked only once a newer node has become its primary. The three records of transactions are then compared.
 - After most nodes restart at once, all must vote, even though the primary ran throughout. It cannot know that they chose no other meanwhile, nor that their disks are not old.

@@ -49,7 +49,7 @@ Midway through the last, coordinators lagged 5 to 13 ms and had counted about 30
 
 - I expected the store's one writer to be the limit. It took under 3 of its 8 cores.
 - I expected more coordinators to help. Thirty were far worse than twenty: a coordinator's cost follows the servers that it hears from, not its sessions.
-- I expected 18 strays to be gathered in 1.8 s, at three a call. In the test's rig it takes 3.5 s: gathering stops for over a second after six, and two of those visit other servers meanwhile. [The rig was the cause](bug-other-35-eased-tests.md).
+- I expected 18 strays to be gathered in 1.8 s, at three a call. In the test's rig it takes 3.5 s: gathering stops for over a second after six, and two of those visit other servers meanwhile. [The rig was the cause](bugs/store/other-35-eased-tests.md).
 - Equal spans, in place of spans that follow the sessions, showed no gain and were taken out.
 
 ## Not run

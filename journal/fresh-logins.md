@@ -3,7 +3,7 @@
 ## The problem
 
 At e57d2b1 the page decided whether a return from the provider was hers. It used seven time constants, a service worker's stamp, two `Sec-Fetch` headers and
-a "second try", all from [three rounds of patches](bug-leak-new-unfinished-sign-in.md). Three known issues were leaks, and two locked her out.
+a "second try", all from [three rounds of patches](bugs/sign-in/leak-new-unfinished-sign-in.md). Three known issues were leaks, and two locked her out.
 
 All of it was advice. The page added `prompt=login`, and `max_age` was the caller's to choose or leave out. With oidc-provider and her cookie, a caller who dropped both
 got a second key and saw no form (`test_taking_the_demand_out_of_the_address_does_not_reuse_her_login`).
@@ -61,4 +61,4 @@ To get past both, the browser must not have kept her page for Back, a colleague'
 it shows the moment of her leaving while he reloads. The page then sees just what it sees in her own reload.
 
 The check is written into the page itself. As a module it had not always run by a second reload on a slow link, which then signed her out.
-Firefox still shows its error page for a reload in an outage, as for any site: [holding it back let a colleague in](bug-stop-firefox-reload-in-an-outage.md).
+Firefox still shows its error page for a reload in an outage, as for any site: [holding it back let a colleague in](bugs/page-and-documents/stop-firefox-reload-in-an-outage.md).

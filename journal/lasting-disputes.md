@@ -38,7 +38,7 @@ A restored store may also not know the faulty process, and trust makes only know
 
 ## A mended twin was shunned for ever longer (OTHER-64)
 
-**Problem.** Each spell in which a server takes no states from a twin [was twice the last](bug-stop-88-endless-drops.md), for the life of the process. Two faults with sound service between them gave 63 s and then over 90 s.
+**Problem.** Each spell in which a server takes no states from a twin [was twice the last](bugs/servers/stop-88-endless-drops.md), for the life of the process. Two faults with sound service between them gave 63 s and then over 90 s.
 
 **Rule.** The doubling exists so that a text which takes longer than a spell is read in the end. So a spell doubles only if a session that was open when the last one began is still open. Otherwise it is a minute again.
 

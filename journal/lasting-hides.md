@@ -61,7 +61,7 @@ a busy program's requests commit one by one. A Hide with no matter locks her key
 ## The upgrade
 
 Every Hide of any family now stands under "no matter", which ends LEAK-72. Releases before 0.4.0 copied a matter's Hides into each continuation, and the store does not say which are copies. So those come to "no matter" too,
-even if she has since released them. [An earlier attempt](bug-leak-72-old-kin.md) was undone for that. This time hiding too much is accepted, since one release or erasure ends it.
+even if she has since released them. [An earlier attempt](bugs/operations/leak-72-old-kin.md) was undone for that. This time hiding too much is accepted, since one release or erasure ends it.
 If schema 8 had lost a family, the new scope counts as lost until it is repaired or written off.
 
 Hides that an earlier release erased with their drafts are gone from the store. A restore of a backup that has them keeps them, and `store undelete` adds them.

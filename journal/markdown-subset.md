@@ -1,7 +1,7 @@
 # Markdown is a stated subset
 
 **Problem.** The reader tried to tell what a viewer shows. It rendered Markdown to HTML, built a browser's tree, ran a part of CSS's cascade and judged colours: 597 lines, and five known misreadings.
-Each fix brought another, and one had no right answer, since it depended on the viewer. Blanks such as `<Company Name>` were [told from tags](bug-wrong-new-markdown-blanks.md) by a list of usual words.
+Each fix brought another, and one had no right answer, since it depended on the viewer. Blanks such as `<Company Name>` were [told from tags](bugs/page-and-documents/wrong-new-markdown-blanks.md) by a list of usual words.
 
 **Options.** A library for CSS would parse and cascade, but leave the verdicts on colour to us, so none was tried. Refusing all HTML would refuse many ordinary files, which use it for tables, breaks and centring.
 
@@ -20,5 +20,5 @@ Refusing every unused definition of a link was the first plan. A definition whos
 
 Borders were allowed after that run.
 
-**Struck words in a figure.** `£5~~ (five)~~,000` read `£5 ,000`. Always closing up would bring back [`year 1250`](bug-wrong-new-gap-for-struck-text.md) for `year 1~~ or ~~250`.
+**Struck words in a figure.** `£5~~ (five)~~,000` read `£5 ,000`. Always closing up would bring back [`year 1250`](bugs/page-and-documents/wrong-new-gap-for-struck-text.md) for `year 1~~ or ~~250`.
 So a gap stays only if what follows can begin a figure, which a comma, a point and `00` cannot. Either way it is a guess, so both readers now remark on struck words between digits.

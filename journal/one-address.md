@@ -35,7 +35,7 @@ So the coordinator says who it is, and `Hello` carries two more fields:
 - `linked`, the coordinators that the worker has. Without it a stray dial would replace a working link that had been quiet for a second, and every text would go again.
 - `process`, a random number. Two dials that arrive together both lack the name, and the second would be told that another server has its number.
 
-That also ended [the false complaint about two spellings](bug-other-new-coordinator-listed-twice.md), which comparing addresses could not.
+That also ended [the false complaint about two spellings](bugs/servers/other-new-coordinator-listed-twice.md), which comparing addresses could not.
 
 ## Whom to name
 

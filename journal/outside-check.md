@@ -391,7 +391,7 @@ The seventeen rules cover the five promises, idempotency, refusals, cancellation
 ## The run before 0.3.0
 
 `9db87d4` on one machine with nothing else on it: 24 firms of two servers, 400 clients, the replicated store and 30 faults, with no masked prompts and no heavy user. All 17 rules held over 20,078 sessions and 6,638,848 tokens, and all 17 forgeries were caught.
-Killing every process paused sessions for up to 21.8 s, and killing the store's primary for 6.7 s. An earlier run, of `1f6029b`, had broken one rule with [a 500 in a failover](bug-other-new-dropped-inside-the-driver.md).
+Killing every process paused sessions for up to 21.8 s, and killing the store's primary for 6.7 s. An earlier run, of `1f6029b`, had broken one rule with [a 500 in a failover](bugs/store/other-new-dropped-inside-the-driver.md).
 
 `6189bdd` then ran the same with `--mask --heavy 10`, beside two chaos runs and other tests. All 17 rules held over 11,031 sessions, 1,721 of them masked, and 3,810,334 tokens. No forgery was tried.
 Those chaos runs held every promise: 449,823 tokens on SQLite, and 1,519,417 on the replicated store. There `standby-power-slow-twin` paused sessions for 7.6 s against a goal of 5, and for 5.9 s at `861ccf0`, both on a busy machine.
@@ -470,7 +470,7 @@ Not covered: separate machines, lost unflushed writes, full or slow disks, cuts 
 
 ### The full run, repeated
 
-`ed1689f` mended the false `queued`, and `481e03b` [another breach of that rule](bug-stop-new-heir-holds-back.md). Another model, which wrote neither the product nor the check, then ran `481e03b` once, with the same command, seed and rules.
+`ed1689f` mended the false `queued`, and `481e03b` [another breach of that rule](bugs/coordinators/stop-new-heir-holds-back.md). Another model, which wrote neither the product nor the check, then ran `481e03b` once, with the same command, seed and rules.
 The 35 faults came in the same order, and the load average reached 91. **All nineteen rules held.** The forgeries were not repeated.
 
 | Sessions | Tokens | Queued | Masked | On contracts | The heavy user's | Lines of batches |

@@ -1,6 +1,6 @@
 # A word that may be a verb is hidden, named, and released alone
 
-Bugs: LEAK-54 and LEAK-74. It replaces the fixes of [WRONG-41](bug-wrong-41-verbs.md) and [LEAK-83](bug-leak-83-distant-verbs.md), and [the first attempts](bug-leak-54-clause-subjects.md) at these two.
+Bugs: LEAK-54 and LEAK-74. It replaces the fixes of [WRONG-41](bugs/masking/wrong-41-verbs.md) and [LEAK-83](bugs/masking/leak-83-distant-verbs.md), and [the first attempts](bugs/masking/leak-54-clause-subjects.md) at these two.
 
 **The problem.** "Spark Quillon to pay the rent" names a company, and "Force Quillon to pay the rent" is an instruction. Detection guessed between them from the rest of the sentence, from lists of what follows each verb, and by asking the model about the word in two frames. A wrong guess either sent part of a name, or took her verb away without a word. Four fixes had only moved the line between the two.
 

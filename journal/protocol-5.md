@@ -17,7 +17,7 @@ Six firms went from 15a38c7f with eight sessions open, behind fronts, a proxy an
 
 ## Late probes
 
-[WRONG-35](bug-wrong-35-probes.md) gave each pass a probe in a call of its own, and the injected delays did not charge for it. It doubled a small real pass.
+[WRONG-35](bugs/servers/wrong-35-probes.md) gave each pass a probe in a call of its own, and the injected delays did not charge for it. It doubled a small real pass.
 A probe in the pass's own batch proves nothing, since a back end may compute a batch in any order. So it goes at the end of the *next* batch, which also begins after the work that it vouches for.
 
 - **Each answer vouches for the one before.** The head has one flag, `unproven`, and no number. A server with nothing else to do probes by itself and sends an empty answer.
@@ -43,7 +43,7 @@ Milliseconds of processor time for a pass of SmolLM2-135M-Instruct on one thread
 | 1 of 1,500 | 11.7, 12.2 | 15.4, 12.9 | 26.1, 22.5 | 17.5, 14.4 |
 | 16 of 100 | 31.4, 38.9 | 37.2, 36.3 | 47.9, 46.6 | 44.3, 41.9 |
 
-That is 1.1 to 1.6 times 988ffa1c, about 1.35 in the mean, so **the floor of 1.2 is missed**. The probe's three tokens take 2 to 3 ms beside one session, since one core is bound by arithmetic there, and the pass itself has grown, presumably by [the digests](bug-wrong-36-state-digests.md). A probe of one token would be cheaper, but would not test attention.
+That is 1.1 to 1.6 times 988ffa1c, about 1.35 in the mean, so **the floor of 1.2 is missed**. The probe's three tokens take 2 to 3 ms beside one session, since one core is bound by arithmetic there, and the pass itself has grown, presumably by [the digests](bugs/models/wrong-36-state-digests.md). A probe of one token would be cheaper, but would not test attention.
 
 **The floor of 21 tokens/s is out of this change's reach** in the simulator: even free probes give 20.4. The pass's fixed time, drafts that lose and stalls are what is left.
 

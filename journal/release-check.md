@@ -11,9 +11,9 @@ The last column is from a later look, also by models, at 90555ad6 and the fixes 
 
 | Bug | Why its script did not pass | Then |
 | --- | --- | --- |
-| STOP-21 | After the coordinator's crashes on a loaded machine, writing fell below a quarter of its rate, and 100 sessions were moved 500 times as `slow`. | With no added load it exited 0. Busy loops brought the moves back: [another bug](bug-stop-new-idle-heir-seems-well.md), now fixed. It exits 0 with no move, also beside eight loops. |
+| STOP-21 | After the coordinator's crashes on a loaded machine, writing fell below a quarter of its rate, and 100 sessions were moved 500 times as `slow`. | With no added load it exited 0. Busy loops brought the moves back: [another bug](bugs/coordinators/stop-new-idle-heir-seems-well.md), now fixed. It exits 0 with no move, also beside eight loops. |
 | WRONG-18, a long prompt | It waits for `paused`, which no longer covers a firm that is reading. | It still exits 2. A copy exited 0 with half the prompt at twice the time a token, which is too short to be read in turns. |
-| WRONG-18, a hung model | With a firm whose passes take 35 s, the session did not show `paused` in 120 s. | [A regression](bug-wrong-new-expected-hang.md), now fixed. The unchanged script exits 0. |
+| WRONG-18, a hung model | With a firm whose passes take 35 s, the session did not show `paused` in 120 s. | [A regression](bugs/servers/wrong-new-expected-hang.md), now fixed. The unchanged script exits 0. |
 | LEAK-11 | It needs a request that waits for a place, and a session is now created at once as `queued`. | One copy exited 1 and another 0; see below. |
 | LEAK-16 | Modules have moved. | A copy with the imports corrected exited 0: 128 tokens, with a cap of 128. |
 | LEAK-10, STOP-9, OTHER-7 | A module has moved. | Copies with the import corrected exited 0. |

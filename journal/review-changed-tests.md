@@ -1,6 +1,6 @@
 # A review of the tests that changed after 0.2.0
 
-A reviewer, a model that wrote none of them, read each change that took lines from a test or its helpers between `4306bb9` and `a6e7f57`, and the four [fault tests that had been loosened](bug-other-16-loosened-tests.md).
+A reviewer, a model that wrote none of them, read each change that took lines from a test or its helpers between `4306bb9` and `a6e7f57`, and the four [fault tests that had been loosened](bugs/coordinators/other-16-loosened-tests.md).
 A verdict rests on reading unless its row reports a run. The tests that start clusters or store nodes were read and not run.
 
 Another reviewer, a model, did the same [from there to `861ccf0`](#from-a6e7f57-to-861ccf0).
@@ -68,16 +68,16 @@ Nothing under `independent/` or `simulation/` changed, nor did the chaos tests. 
 | `store/test_connections.py` | The server's limit on unused connections was off in every test | Restored in the three tests that fill no server. In the other six, a server that made room by itself would undo the fault |
 | `store/test_connections.py` | The crowded server had 20 connections, where it had 8 | Restored as one more case, which passed 45 times in 45 (run). Several gateways now fill it, since one no longer can. The heartbeat still has 3 s |
 | `replica/test_blank_outcomes.py` | The case that a rollback's blank outcome is no damage went with the old check | Not restored. It still holds, before and after the seal (run) |
-| `gateway/masking/test_finding.py` | Three cases of prose below a link were dropped | Not restored: `Non-payment`, `365` and `Buyer's` are hidden with the link (run). Three cases of links demand [the opposite](bug-leak-new-wrapped-links.md), and the manual says that the next word is hidden in doubt |
-| `gateway/masking/test_hiding.py` | A hidden `kqv` is no longer demanded in `xkqvx`, `kqvag` and `kqvaps` | Not restored: all three are sent (run). Hiding there [spelt terms out](bug-leak-new-short-terms-and-marks.md) in ordinary words, and the manual states the rule |
+| `gateway/masking/test_finding.py` | Three cases of prose below a link were dropped | Not restored: `Non-payment`, `365` and `Buyer's` are hidden with the link (run). Three cases of links demand [the opposite](bugs/masking/leak-new-wrapped-links.md), and the manual says that the next word is hidden in doubt |
+| `gateway/masking/test_hiding.py` | A hidden `kqv` is no longer demanded in `xkqvx`, `kqvag` and `kqvaps` | Not restored: all three are sent (run). Hiding there [spelt terms out](bugs/masking/leak-new-short-terms-and-marks.md) in ordinary words, and the manual states the rule |
 | `documents/test_wrapped_addresses.py` | The email breaks before its @, and no longer after | Not restored. A break after it is still kept (run) |
 
 ### Expected failures that gave way to a lesser demand
 
 | File under `tests/` | Change | Verdict |
 | --- | --- | --- |
-| `engine/test_losses.py` | After two losses at once, sessions may pause | The old demand is [still not met](bug-stop-5-copies.md). The new test bounds who pauses and for how long, and checks the text. The other case is unchanged |
-| `store/test_restores.py` | A page before an early backup's tombstone is refused | Rightly different: [the right page cannot be known](bug-wrong-19-history-after-a-move.md) |
+| `engine/test_losses.py` | After two losses at once, sessions may pause | The old demand is [still not met](bugs/coordinators/stop-5-copies.md). The new test bounds who pauses and for how long, and checks the text. The other case is unchanged |
+| `store/test_restores.py` | A page before an early backup's tombstone is refused | Rightly different: [the right page cannot be known](bugs/store/wrong-19-history-after-a-move.md) |
 
 ### The rest
 
@@ -128,7 +128,7 @@ Nothing under `chaos/` or `independent/` changed.
 
 | Tests | Verdict |
 | --- | --- |
-| `test_a_former_primary_confirms_nothing_until_it_is_rewound`, `test_one_of_only_two_copies_is_not_rewound` (46eca670) | **Weaker.** A standby's receiver gets SIGTERM, where it got SIGKILL. With SIGKILL both pass at 988ffa1c, and both now wait in vain for a primary (run, once each). That is STOP-68, the cost of [LOSS-25's fix](bug-loss-25-own-recovery.md). Their assertions are the same, but STOP-68's expected failure tests only the rule. Keep the SIGKILL form on real nodes, as a strict expected failure |
+| `test_a_former_primary_confirms_nothing_until_it_is_rewound`, `test_one_of_only_two_copies_is_not_rewound` (46eca670) | **Weaker.** A standby's receiver gets SIGTERM, where it got SIGKILL. With SIGKILL both pass at 988ffa1c, and both now wait in vain for a primary (run, once each). That is STOP-68, the cost of [LOSS-25's fix](bugs/replicated-store/loss-25-own-recovery.md). Their assertions are the same, but STOP-68's expected failure tests only the rule. Keep the SIGKILL form on real nodes, as a strict expected failure |
 | `by_hand.py`; replicated cases of `test_repair.py`, `test_lost_rows.py` | Stricter than 988ffa1c, which had none, and with the assertions that they had before ce16b73f. All 15 pass, and a repair that waits 10 s and ignores its copy fails the one tried (run). The primary's own repair is held off, so none races a repair by hand. The added rows would hide a lost row of `migrations`, which no case removes |
 | `test_repair.py`, a blank page of `live` | As strict. Three pages are blanked, where one was. With one, a session of hers is read without an error, so the old form fails (run). The assertions are the same |
 | `test_last_copies.py` | As strict. The first spoiling stays, and the second only undoes a standby's fresh fetch. A node that ignores a bad block that it has replayed fails it (run). `spoil` also removes the spare log now; mending from that is tested in `…reconnects_copies_no_bad_block` |
@@ -176,11 +176,11 @@ The reader, a model that wrote none of them, read the removed and changed lines.
 | `coordinator/test_links.py` | As strict: the exact count now includes the probe's three tokens |
 | `coordinator/test_sessions.py`, `test_vetting.py`, `upgrade/test_stores.py` | Stricter: a twin's unsaved tokens must go too, and there are more cases and one more release |
 | `store/test_damaged_texts.py`, `test_sessions.py`; the audit in `coordinator/test_consortium.py` | As strict: another class of connection, and a new name |
-| `engine/test_twins.py` | The strays have their first deadline again, 42 rounds where they had 100, but with a fixed measure of cost. With few sessions both twins now read, which is [the cost of WRONG-36](bug-wrong-36-state-digests.md), and the count is exact |
+| `engine/test_twins.py` | The strays have their first deadline again, 42 rounds where they had 100, but with a fixed measure of cost. With few sessions both twins now read, which is [the cost of WRONG-36](bugs/models/wrong-36-state-digests.md), and the count is exact |
 | `engine/test_room.py`, `worker/test_landlord.py` | Rightly different: a shorter session may now [borrow room](../docs/prefix-cache.md). Only a borrower may pass, and the limits are the same |
 | `engine/test_spans.py`, `test_contracts.py`, `test_homes.py` | As strict. Checks begin with the first session, states that a twin sends whole count as restored, and `distrust` lost its arguments |
 | `gateway/test_late_writes.py`, `test_refusals_in_outages.py`, `test_openai.py` | Rightly different: choices are saved in one write, so a fault comes before or after it. The outcomes are the same or stricter. One expected failure now passes, with a shorter wait for a dead gateway |
-| `gateway/batches/test_promises.py` | Rightly different: a rule [fails the sessions that wait](bug-leak-27-waiting-sessions.md), and lines that a restore runs again must have new ids |
+| `gateway/batches/test_promises.py` | Rightly different: a rule [fails the sessions that wait](bugs/masking/leak-27-waiting-sessions.md), and lines that a restore runs again must have new ids |
 | `gateway/test_contracts.py`, `test_held_up_releases.py`, `test_waiting.py`, `test_sessions.py` | Rightly different: a deletion erases her later prefills too, a release names what it has seen, a late error [cannot be parsed](../docs/openai.md), and a nudge has only an id |
 | `store/test_restores.py` | As strict: the one moment is now read from each session's ending |
 | `gateway/page/test_revisions.py`, `client/test_commands.py`, `gateway/masking/test_hiding.py`, `models/test_architectures.py` | No fault tests. They follow changed rules: a stopped revision strikes less, a release frees less, long texts share no cache, and large values stay in float32 |

@@ -31,7 +31,7 @@ Speeds are in tokens/s, and runs are in order. [Performance](../docs/performance
 The two commits' ranges overlap for the slowest 1% in both cases, and for `small-drafter`'s first token and pause, so those show no change. The worst run under `small-drafter` was `421f7dc`'s, at 21.25.
 In 0.2.0's first two turns the vCPUs waited 13 and 11 s for the host, against 1 to 2 s in the other four. Those turns gave its two lowest results under `large-models`, so the comparison slightly favours `421f7dc`.
 
-With four servers a firm reads twice as much, since [every session has a copy](bug-stop-5-copies.md). The shorter pauses fit that too, as a copy hides a stall.
+With four servers a firm reads twice as much, since [every session has a copy](bugs/coordinators/stop-5-copies.md). The shorter pauses fit that too, as a copy hides a stall.
 
 ## Against the code just before the fixes
 

@@ -1,6 +1,6 @@
 # A restore that may have lost a masking rule masks everybody
 
-LEAK-23, which [was half mended](bug-leak-23-forgotten-hides.md) before.
+LEAK-23, which [was half mended](bugs/store/leak-23-forgotten-hides.md) before.
 
 **The problem.** A rule that was later than the record of removals, or than an archive's end, was gone after a restore. Her requests then went to the firms in clear, under a clean status. No surviving state differs from one in which that rule was never made, so nothing can tell whose it was.
 

@@ -10,12 +10,12 @@ They are now one ordered state in `placement/health.py`, with one place that act
 A server that got SIGTERM guessed that it had no twin if half of its sessions were still there after 1 s. A twin in a long pass looked the same, and sessions then paused for 4 to 21 s.
 The coordinator knows, so it says `MayLeave`. The server's timers only bound the wait for a coordinator that never does.
 
-That also unblocked [the bouncing sessions](bug-other-new-drain-bounces-sessions.md). The earlier fix, to leave a declined session where it is, had been undone because such a session made the server's own rule give up early.
+That also unblocked [the bouncing sessions](bugs/coordinators/other-new-drain-bounces-sessions.md). The earlier fix, to leave a declined session where it is, had been undone because such a session made the server's own rule give up early.
 With that rule gone the fix is sound, and its three expected failures pass. One more change was needed: a session that stays at a leaving server must get a copy, whatever copies cost.
 
 ## Hearings
 
-[The earlier attempt](bug-stop-new-dispute-unseats-all.md) seated twins that agreed with each other. It was undone when two servers with the same wrong weights cleared each other, and it shows that no rule can tell "A alone is faulty" from "A alone is sound".
+[The earlier attempt](bugs/servers/stop-new-dispute-unseats-all.md) seated twins that agreed with each other. It was undone when two servers with the same wrong weights cleared each other, and it shows that no rule can tell "A alone is faulty" from "A alone is sound".
 That proof holds. But the service already assumes that most of a firm's servers are right: a server that happens not to be compared stays seated, and so do all if all are wrong alike. So the choice is how narrow the assumption can be made.
 
 | Condition for seating a party again | The case that it shuts out |

@@ -1,6 +1,6 @@
 # Every short row is refused
 
-Bugs: LEAK-95 and WRONG-83. It replaces the fixes of [WRONG-83](bug-wrong-83-short-rows.md) and [WRONG-92](bug-wrong-92-closing-delimiter.md).
+Bugs: LEAK-95 and WRONG-83. It replaces the fixes of [WRONG-83](bugs/batches/wrong-83-short-rows.md) and [WRONG-92](bugs/batches/wrong-92-closing-delimiter.md).
 
 **The problem.** `enbanc batch` let a row leave out its last cells, and guessed whether a short row was sound, shifted or half of one. A tester, a model, got a client's name sent to the firms as a prompt in two more ways: lines that end in two commas, and an unquoted address with two line breaks. Half a row that opens like an id, as in `12.3,Quill`, was known to pass.
 
@@ -12,7 +12,7 @@ Bugs: LEAK-95 and WRONG-83. It replaces the fixes of [WRONG-83](bug-wrong-83-sho
 
 **Why it is enough.** A break parts a row of N cells into halves that have N + 1 cells together. With two columns or more, one half is short, wherever the break falls.
 
-**A wrong guess.** [WRONG-72's fix](bug-wrong-72-typed-sheets.md) tried this rule and gave it up, since it refused typed files that leave out their last commas. That refusal costs a minute and names the line. The guesses that replaced it caused three more bugs.
+**A wrong guess.** [WRONG-72's fix](bugs/batches/wrong-72-typed-sheets.md) tried this rule and gave it up, since it refused typed files that leave out their last commas. That refusal costs a minute and names the line. The guesses that replaced it caused three more bugs.
 
 **Cost and limit.** Those typed files are refused again. Spreadsheets write every cell. A sheet of one column has no short rows: a closing line right under its prompts is byte for byte one more prompt, so the manual says that every line there is one, and the test that was expected to fail on it is gone.
 

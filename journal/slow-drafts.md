@@ -102,6 +102,6 @@ Three older faults had one cause: each place decided for itself which firms were
 
 | Fault | Now |
 | --- | --- |
-| [The report believed idle coordinators](bug-wrong-new-status-believes-idle-coordinators.md) | It takes the list by which its gateway pauses and refuses |
-| [A hung firm went unnamed for a new roster](bug-wrong-new-hung-firm-unnamed-for-new-roster.md) | A server's debt to any roster counts for all, and that coordinator is a witness for all |
-| [A stream named another coordinator's firm](bug-wrong-new-two-cuts-name-one-firm.md) | It knows its owner from the look in the store that a quiet stream gets anyway |
+| [The report believed idle coordinators](bugs/operations/wrong-new-status-believes-idle-coordinators.md) | It takes the list by which its gateway pauses and refuses |
+| [A hung firm went unnamed for a new roster](bugs/coordinators/wrong-new-hung-firm-unnamed-for-new-roster.md) | A server's debt to any roster counts for all, and that coordinator is a witness for all |
+| [A stream named another coordinator's firm](bugs/api/wrong-new-two-cuts-name-one-firm.md) | It knows its owner from the look in the store that a quiet stream gets anyway |

@@ -11,7 +11,7 @@ The manual told her to read the redline.
 
 **Why no guess can be right.** Up to the stop, a drop and a move are the same text, and so are a change and an addition.
 
-The numbers are from [WRONG-62's trial](bug-wrong-62-added-sentence.md) of 6,370 stops of a real model's revisions.
+The numbers are from [WRONG-62's trial](bugs/page-and-documents/wrong-62-added-sentence.md) of 6,370 stops of a real model's revisions.
 
 | Rule | Stops that apply a change | Verdict |
 | --- | --- | --- |

@@ -1,11 +1,11 @@
 # A record of transactions that cannot be checked
 
-**Problem.** [The check of `pg_xact`](bug-loss-new-blank-outcomes.md) had two verdicts, and gave "sound" whenever it could not tell: with both seals lost, with a file of log missing,
-or with a seal at a record where PostgreSQL [cannot begin to read](bug-loss-new-log-of-wrong-timeline.md). It then sealed the record afresh, so a wrong bit could win an election, and was never found.
+**Problem.** [The check of `pg_xact`](bugs/replicated-store/loss-new-blank-outcomes.md) had two verdicts, and gave "sound" whenever it could not tell: with both seals lost, with a file of log missing,
+or with a seal at a record where PostgreSQL [cannot begin to read](bugs/replicated-store/loss-new-log-of-wrong-timeline.md). It then sealed the record afresh, so a wrong bit could win an election, and was never found.
 
 | Option | Why not |
 | --- | --- |
-| Count the node as damaged | [Built once, and undone](bug-loss-new-recycled-log-condemned.md). A sound node then counts as a lost disk, and 75 of 1,182 confirmed tokens went with one old disk beside it |
+| Count the node as damaged | [Built once, and undone](bugs/replicated-store/loss-new-recycled-log-condemned.md). A sound node then counts as a lost disk, and 75 of 1,182 confirmed tokens went with one old disk beside it |
 | Keep its vote, and make it copy before it leads | Not built. If its log is the longest, nobody may lead, so there is nothing to copy. A gigabyte of log between two checks, as in a restore, or an upgrade from 0.2.0, leaves all three so |
 | The same, and let the longer of the other two win | Not built. Its tail may be unconfirmed, or may be what an old disk lacks, and no vote shows which |
 | Let another node replay its log, and lead | Not built. It is right, but needs a standby to follow a standby during an election |

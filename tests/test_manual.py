@@ -11,7 +11,7 @@ from markdown_it import MarkdownIt
 from markdown_it.token import Token
 
 ROOT = Path(__file__).parents[1]
-INDEXES = [ROOT / "journal/README.md", ROOT / "journal/bugs.md"]
+INDEXES = [ROOT / "journal/README.md", ROOT / "journal/bugs/README.md"]
 PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", ROOT / "tests/README.md", *ROOT.glob("docs/*.md")]
 
 

@@ -58,7 +58,7 @@ class Tuning:
     copy_reading_s: float = math.inf
     """A firm's sessions get copies while a server could read the text of all its own in this time.
     A limit of 2.6 is quicker for busy firms, but a lost server then pauses its sessions for as long as that
-    reading takes. Set one only to measure what copies cost: journal/bug-stop-5-copies.md."""
+    reading takes. Set one only to measure what copies cost: journal/bugs/coordinators/stop-5-copies.md."""
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 

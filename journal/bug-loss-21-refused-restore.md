@@ -1,3 +1,0 @@
-# LOSS-21: a refused restore had migrated its target
-
-Its fix and test are with LOSS-13: [a restore changed its target before checking it](bug-loss-13-two-restores.md).
