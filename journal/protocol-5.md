@@ -102,14 +102,20 @@ Every batch repeated each slot's role and source, and spelled an edit as four nu
 
 ## On real processes
 
-Three firms of four servers played `peak` in 400 lanes with no queue, on six busy cores (M). They were short of processor time, so their trees were small, and the last column is what to expect at 2.4 nodes a token.
+The full `peak` under `large-models`, on a quiet machine, in turn on seeds 7201 to 7203 (M). Both commits have late probes. None of 300 compared sessions differed from the reference.
 
-| | Tokens/s | Nodes a token | Bytes up, down | At full speed (E) |
-| --- | --- | --- | --- | --- |
-| Two coordinators, reach 3.5 | 7,123 | 1.83 | 576, 648 | 710, 700 |
-| Six coordinators, reach 5 | 4,389 | 1.48 | 712, 584 | 875, 600 |
+| | Fine lists (751ab851) | Coarse lists and changes (1bd33f60) | Floor |
+| --- | --- | --- | --- |
+| Bytes up | 1,837, 1,892, 1,865 | 764, 764, 765 | 800 |
+| Bytes down | 1,159, 1,159, 1,163 | 626, 623, 631 | 700 |
+| Slowest 1% | 17.2, 18.4, 18.0 | 17.1, 16.8, 16.8 | 21 |
+| Median | 20.0, 20.8, 20.6 | 19.3, 19.0, 19.2 | |
+| Coordinators' cores for 10,000 tokens/s | 5.5, 5.3, 5.4 | 5.8, 5.9, 5.9 | 3 |
 
-With few coordinators, urgencies are the largest part that could still go. The exactness study compared 240,000 tokens of three firms with the reference, and none differed.
+**The bytes cost 6 to 7% of the speed, where the simulator said 3 to 5%.** Nodes scored for a token rose from 2.0 to 2.1, and the workers' cores from 15.6 to 16.5. The two changes were not timed apart.
+At 400 sessions the ingress is not short, so this pays only at a larger load, and `coarse_from` turns it off. Not tried: keeping both branches at a close call, and sending fine lists to guide drafts before they are vouched for.
+
+The exactness study compared 240,000 tokens of three firms with the reference, and none differed.
 Bytes and follow-ups were not measured on real networks, nor on a thin, distant link.
 
 ## Room for what comes next
