@@ -92,4 +92,14 @@ Other changes between those commits raised the unmasked figures. My wrong guess 
 With the quicker AVX2 product, which came after those runs, it takes 0.29 s. With VNNI it takes 0.09 s, against 0.31 s before, side by side at a load of 100.
 
 The tail is probably the ramp, though I did not measure that. It brings 40 prompts a second, or 13 cores of work, to a machine whose other nodes leave about 7.
-The only comparison with VNNI had three firms and 60 lanes on four cores, and gave 91% of the unmasked slowest 1%. Without VNNI, only a much smaller model can reach 0.08 s.
+Without VNNI, only a much smaller model can reach 0.08 s.
+
+With VNNI there is one pair of full runs, at 042c7685 on 32 otherwise idle cores of the Zen 5, with seed 7401 and the usual 90 s window. No token was wrong.
+
+| | Unmasked | Masked |
+| --- | --- | --- |
+| Slowest 1%; median | 16.9; 19.7 | 15.5; 19.4 |
+| First token, p50; p99 | 0.64 s; 1.5 s | 1.1 s; 3.9 s |
+| Cores of the gateway; of its searches | 0.46 | 0.80; 1.29 |
+
+That is 91% of the slowest 1%, and about 0.08 s for each of 20 prompts a second. One pair does not show that the floor of 90% holds.

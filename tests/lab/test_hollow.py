@@ -43,7 +43,7 @@ def test_invented_text_is_marked_and_kept_apart_from_real_text(start_cluster: St
     cluster = start_cluster(plain(2), "--hollow-coordinators", "100")
     shown, report = bench(cluster, tmp_path)
     assert (report["outcomes"], report["compared"]) == ({"finished": 6}, 0)
-    assert report["counters"]["server_scored"] == 0
+    assert report["counters"]["server_scored"] == 0 and report["time"]["slowest"] is None
     assert "NOT A REAL CLUSTER: hollow coordinators at 100 tokens/s" in shown
     cluster.stop()
     with pytest.raises(ClusterError, match="is for hollow coordinators"):

@@ -53,6 +53,8 @@ def measure(
     """The cluster must still run. `conditions` is None if they are not known."""
     totals = usage.totals
     ranked = sorted((each for each in sessions if each.id and each.tokens), key=lambda each: each.speed)
+    if cluster.manifest.hollow.speed:  # No engine holds those sessions, so their accounts mean nothing.
+        ranked = []
     size = max(len(ranked) // 100, _LEAST_IN_GROUP)
     middle = max((len(ranked) - size) // 2, 0)
     waited = [totals[f"engine_{phase}"] / max(totals["engine_tokens"], 1) for phase in PHASES]
