@@ -85,3 +85,98 @@ The servers are busy for 95% of the time, and only 35% goes to tokens. So:
 4. **Coordinators** cost little time here, but 3,000 sessions would need 30 of their cores before any growth of the mesh.
 
 The store and the gateway are not in the way at this size.
+
+## After late probes and coarse lists
+
+Two comparisons time the parts of [protocol 5](protocol-5.md), with the command, size and kind of machine above. In each, the two commits ran in turn on a machine that did nothing else.
+Other work lies between the commits too: 35 other commits in the first comparison, and 25 in the second. All 600 compared sessions equalled the reference. Every run is here.
+
+| Seed | Commit | Slowest 1% | Median | Total tokens/s | Bytes a token: up, down | Coordinators' cores for 10,000 tokens/s | Seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7301 | c54482c2, probes in calls of their own | 10.65 | 15.38 | 6,213 | 1,934, 1,202 | 6.6 | 272 |
+| 7302 | | 14.70 | 16.74 | 6,757 | 1,985, 1,178 | 5.5 | 3 |
+| 7303 | | 14.80 | 16.81 | 6,802 | 2,021, 1,187 | 5.5 | 1 |
+| 7301 | 751ab851, late probes | 15.94 | 19.30 | 7,669 | 1,824, 1,214 | 5.7 | 91 |
+| 7302 | | 18.62 | 21.04 | 8,436 | 1,882, 1,149 | 5.1 | 2 |
+| 7303 | | 18.79 | 21.29 | 8,481 | 1,899, 1,154 | 5.1 | 1 |
+| 7201 | 751ab851 again, for the second comparison | 17.15 | 20.00 | 8,001 | 1,837, 1,159 | 5.4 | 73 |
+| 7202 | | 18.40 | 20.77 | 8,349 | 1,892, 1,159 | 5.3 | 1 |
+| 7203 | | 18.04 | 20.55 | 8,218 | 1,865, 1,163 | 5.4 | 2 |
+| 7201 | 1bd33f60, coarse lists, one seal, changes downwards | 17.05 | 19.31 | 7,726 | 764, 626 | 5.8 | 2 |
+| 7202 | | 16.78 | 19.04 | 7,670 | 764, 623 | 5.9 | 1 |
+| 7203 | | 16.82 | 19.22 | 7,692 | 765, 631 | 5.9 | 1 |
+
+**Each change by itself,** as medians of three runs. Every one of these differences is outside the range of the runs before the change, the losses too.
+
+| | Late probes | Coarse lists, one seal, changes downwards | Floor | At 1bd33f60 |
+| --- | --- | --- | --- | --- |
+| Slowest 1% | 14.70 to 18.62, +27% | 18.04 to 16.82, **−7%** | At least 21 | **Missed** |
+| Median | 16.74 to 21.04, +26% | 20.55 to 19.22, **−6%** | | |
+| Bytes up | 1,985 to 1,882, −5% | 1,865 to 764, −59% | At most 800 | Met |
+| Bytes down | 1,187 to 1,154, −3% | 1,159 to 626, −46% | At most 700 | Met |
+| Coordinators' cores for 10,000 tokens/s | 5.5 to 5.1, −8% | 5.4 to 5.9, **+9%** | At most 3 | **Missed** |
+
+Late probes win back about what charging for probes took. Coarse lists buy their bytes with speed, and at 400 sessions no link was short of room, so here they only cost.
+The simulator was too hopeful twice: it gave late probes +42% in the median, and coarse lists −3%.
+
+The second change doubled a typical session's time in rounds, from 2.7 to 3.7% to 6.9 to 8.3%. Firms scored 2.10 tokens for each one written, against 2.00, and workers took 16.5 cores, against 15.6. Follow-ups did not grow.
+That fits waiting for fine lists and building on wrong leaders, but these runs do not separate the change's three parts.
+
+## The table, at 1bd33f60
+
+Seeds 7201, 7202 and 7203, all with a quiet host.
+
+**Beside the limit,** which is counted as above.
+
+| | Tokens/s a session | Times the limit's time |
+| --- | --- | --- |
+| The limit for any design and drafter | 81; 82; 79 | |
+| **Measured median** | **19.3; 19.0; 19.2** | 4.1 to 4.3 |
+| **Measured slowest 1%** | **17.05; 16.8; 16.8** | 4.7 to 4.9 |
+
+**Phases of a request,** in seconds. Each figure is the mean of 20 or 21 sessions.
+
+| Phase | Typical | Slowest 1% |
+| --- | --- | --- |
+| Accepting and saving it | 0.01; 0.01; 0.02 | 0.02; 0.01; 0.01 |
+| The queue | 0.01 at most | 0.02 at most |
+| The firms' reading of the prompt | 0.47; 0.49; 0.53 | 0.56; 0.68; 0.56 |
+| To the first token | 0.65; 0.69; 0.74 | 0.76; 0.90; 0.78 |
+| Writing, for each token | 0.051; 0.051; 0.050 | 0.057; 0.057; 0.058 |
+| Of the whole, waiting for the slower firms | 88%; 87%; 85% | 84%; 83%; 83% |
+| Of the whole, rounds | 6.9%; 7.4%; 8.3% | 8.6%; 8.3%; 9.5% |
+| Of the whole, waiting for a busy coordinator | 3.5%; 3.8%; 3.6% | 3.7%; 4.2%; 4.2% |
+| Of the whole, waiting for the store's disk | 0.1% | Under 0.2% |
+
+**Phases of a token.**
+
+| Half of the firms had answered | 90% had | The last had |
+| --- | --- | --- |
+| 3.1; 3.5; 3.0 ms | 8.8; 9.6; 9.1 ms | 48.0; 48.3; 48.2 ms |
+
+**What the machines did.**
+
+| Machines | Computing | Sending | On disk | Waiting |
+| --- | --- | --- | --- | --- |
+| 96 servers, by their timesheets | 24 to 25% scoring and 14 to 15% reading. **47 to 48% is the fixed time of passes and probes, and stalls** | Their links are 2.0% full upwards and 1.6% downwards | None | 13% for work, and 0.6% between passes |
+| Six coordinators | 75% of a core each, and their drafters 42% | The ingress is 4.7% full | The store's process takes 0.59 core, at 200 commits a second | The rest, for answers |
+| The machine | 81 to 82%. The workers take 16.5 of its 32 cores | | Under 0.1% | 18 to 19% |
+
+**Why the last were last.**
+
+- *The last firm* comes 39 ms after 90% of them, as it did at c54482c2 (41 ms). These runs did not trace it, and the stalls that explained it then are still injected.
+- *The slowest sessions* no longer queue. They start 0.04 to 0.2 s later than typical ones, and write 12 to 17% more slowly, with a larger share in rounds. They are also shorter, at 255 to 322 tokens against 350 to 552, so their start counts for more.
+- *The runs with a busy host.* At c54482c2 the host took 4.9% of the processor, and the slowest 1% queued for 6.4 s. At 751ab851 it took 1.1 and 1.4%, and they queued for 0.01 s. That loss is too small to show whether admission still does the same.
+
+## What stands in the way now
+
+1. **The fixed time of passes and stalls** is 47% of a server's time, and tokens get 39%. A server runs 15.7 passes a second, whose 20 ms alone come to 31%. The slowest 1% need a quarter more speed to reach 21, and even the median is below that.
+2. **Drafts that lose.** A firm scores 2.1 tokens for each that is written, where the limit counts one.
+3. **Coarse lists** cost 7% where bytes are not scarce. Without them the best run's slowest 1% got 18.8, so undoing that would not reach the floor either.
+4. **Coordinators** take twice their floor. At this speed 3,000 sessions would need 34 of their cores before any growth of the mesh (estimated). Waiting for them is now 4% of a session's time, up from under 1.5% at c54482c2 on a quiet host.
+5. **The machine itself** is 81% busy, up from 65 to 70%, and servers wait for work for 13% of the time, up from 5%. Some of the loss may be this one machine's, and these runs cannot tell how much.
+
+Bytes are no longer in the way: 3,000 sessions at this speed would fill 35% of the ingress (estimated). Nor are the store and the gateway, at this size.
+
+These figures replace the manual's for this case, which were from `a948a311`, before there were probes: 18.85 (with a busy host), 20.00 and 20.46 for the slowest 1%, and medians of 21.82, 23.11 and 23.14.
+In turn with those, 0.3.0 gave the slowest 1% 14.89 (with a busy host), 15.55 and 15.66. So `peak` is now about a sixth slower than at `a948a311`, though the seeds differ and the two were not run in turn.
