@@ -55,6 +55,12 @@ The longest pause was 1.7 s while every firm lacked a server, and 23 s when ever
 
 **Not run:** a real process killed at that very moment, Transformers models, twins cut apart, separate machines, lost unflushed writes, and the forgeries.
 
+## Again after the last fixes, on 24 firms
+
+At 042c7685, a model that had written none of the protocol ran the outside check with 24 firms of two servers, 400 sessions at once, PostgreSQL and masking.
+Servers were killed and frozen, every coordinator was killed, and the primary lost its disk. All 19 rules held for 5,625 sessions and 1,889,234 tokens. The longest pause was 8.5 s, and 2.9 s when every firm lost a server.
+A run of all 30 faults was stopped after 13 for lack of time, and was not judged.
+
 ## Changed fault tests
 
 | Test | Change | Verdict |
