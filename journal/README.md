@@ -219,6 +219,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [twins-fault-check](twins-fault-check.md) | Cutting, slowing and corrupting the links between twins |
 | [returning-server](returning-server.md) | Looking for the untraced pauses after a server returns |
 | [overload-fault-check](overload-fault-check.md) | Killing nodes at the height of an overload, with a batch beside it |
+| [slow-twin](slow-twin.md) | Why the status blamed a firm for one slow server |
 | [starved-ci](starved-ci.md) | Why four tests failed on a starved machine |
 | [contracts-fault-check](contracts-fault-check.md) | A model's fault check of whole contracts, and a deadlock across firms |
 | [store-procedures-check](store-procedures-check.md) | A second fault during each of the store's procedures, which found two losses |

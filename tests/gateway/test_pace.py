@@ -83,6 +83,18 @@ def test_one_slow_server_is_not_hidden_by_its_firms_others() -> None:
     )
 
 
+@pytest.mark.parametrize(("twin_s", "firm", "servers"), [(0.05, None, ["a/1"]), (0.3, "a", [])])
+def test_a_slow_server_is_named_in_place_of_its_firm_if_a_twin_is_sound(
+    twin_s: float, firm: str | None, servers: list[str]
+) -> None:
+    def at(n: int) -> Status:
+        own = [server("a", delays=worked(n, twin_s)), server("a", 1, delays=worked(n, 1.5))]
+        return moment(n, [*own, server("b", delays=worked(n))], {"a": 0.7})
+
+    found, others = judged(at)
+    assert (found and found.firm, [each.name for each in others]) == (firm, servers)
+
+
 def test_a_slow_twin_that_nobody_waits_for_sets_no_pace_and_its_backlog_is_no_answers_time() -> None:
     def at(n: int) -> Status:
         quick = [server(firm, delays=worked(n)) for firm in "ab"]

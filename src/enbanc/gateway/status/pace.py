@@ -137,11 +137,23 @@ def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
 
 def _holding_up(recent: Recent, firms: Collection[str]) -> Iterator[Pace]:
     for firm in sorted(firms, key=lambda firm: -recent.firms[firm]):
-        if (share := recent.share(recent.firms[firm])) >= _SHARE:
+        if (share := recent.share(recent.firms[firm])) >= _SHARE and not _has_slow_server_only(recent, firm):
             limit, evidence = _limit(recent, firm)
             yield Pace(
                 firm=firm, limit=limit, detail=f"Sessions waited for it {share:.0%} of the time. {evidence}"
             )
+
+
+def _has_slow_server_only(recent: Recent, firm: str) -> bool:
+    """A slow server beside a sound one is named in place of its firm."""
+    if not (slow := {each.name for each in _slow_twins(recent, [firm])}):
+        return False
+    answers = {server: sum(parts.values()) for server, parts in recent.answers().items()}
+    others = [seconds for server, seconds in answers.items() if server[0] != firm]
+    rest = [seconds for server, seconds in answers.items() if server[0] == firm and _name(server) not in slow]
+    return (
+        bool(others and rest) and min(rest) < _SLOWER_THAN_TWINS * statistics.median(others) + _LEAST_EXCESS_S
+    )
 
 
 def _limit(recent: Recent, firm: str) -> tuple[Limit, str]:
