@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, KeysView, Sequence
+from collections.abc import Iterable, KeysView, Mapping, Sequence
 
 import numpy as np
 
@@ -141,6 +141,13 @@ class Engine:
     def keep_to(self, span: Span) -> None:
         """Prefer the servers at these positions for new sessions."""
         self._dispatch.keep_to(span)
+
+    def assign(self, shares: Sequence[Mapping[int, float]]) -> None:
+        """For each firm, the share of new sessions that each server, by number, should be home to.
+
+        Only the ratios count. If none of a firm's attached servers has a share, they share equally.
+        """
+        self._dispatch.assign(shares)
 
     def owed(self, slots: I64) -> Flags:
         """For each of those slots and each firm, whether the next token awaits its answer.

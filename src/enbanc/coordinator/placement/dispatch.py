@@ -1,7 +1,7 @@
 """The engine's connected servers: what each holds, what it owes, and the work that goes to it."""
 
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -111,6 +111,7 @@ class Dispatch:
         """Those that hold sessions or are among the `sources`. With many servers most are not."""
         self._servers: Records = np.zeros((editor.cells.shape[1], 1), SERVER)
         """The links as kernels take them. `_enter` follows every change to one."""
+        self._shares: dict[int, Mapping[int, float]] = {}
         self._tags: dict[int, Tagged] = {}
         self._retagged: set[int] = set()
         """By slot, and the slots whose tags have changed since the last work went."""
@@ -193,6 +194,11 @@ class Dispatch:
 
     def keep_to(self, span: Span) -> None:
         self._homes.span = span
+
+    def assign(self, shares: Sequence[Mapping[int, float]]) -> None:
+        self._shares = dict(enumerate(shares))
+        for held in self._links.values():
+            self._enter(held)
 
     @property
     def span(self) -> Span:
@@ -446,7 +452,8 @@ class Dispatch:
         server, head = held.server, held.head
         row = True, head.warm, held.health, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
         more = head.token_s, server.caps, held.budget, held.linked, True
-        self._servers[server.firm, server.server] = *row, *more, *held.load
+        share = self._shares.get(server.firm, {}).get(server.server, 0)
+        self._servers[server.firm, server.server] = *row, *more, share, *held.load
 
     def _retire(self, held: _Link) -> None:
         self._servers[held.server.firm, held.server.server] = 0

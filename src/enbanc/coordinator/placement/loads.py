@@ -25,6 +25,7 @@ SERVER = np.dtype(
         ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
         ("linked", np.int64),  # a bit for each twin that it exchanges state with, and watches
         ("known", np.bool_),  # it is or has been present
+        ("share", np.float64),  # of our new sessions, as `Engine.assign` gave it
         ("held", np.float64),  # these are as in `Load`
         ("ready", np.float64),
         ("reading_s", np.float64),
@@ -106,10 +107,12 @@ def costs(servers: Records) -> F64:
 
 def _line_up(servers: Records) -> I64:
     """For each position and firm, the server's number."""
-    counts = servers["present"].sum(axis=1)
+    shared = servers["share"] > 0
+    chosen = np.where(shared.any(axis=1, keepdims=True), shared, servers["present"])
+    counts = chosen.sum(axis=1)
     positions = min(math.lcm(*counts[counts > 0].tolist()), _MOST_POSITIONS)
     ranks = ((np.arange(positions)[:, None] + 0.5) / positions * counts).astype(np.int64)
-    present_first = np.argsort(~servers["present"], axis=1, kind="stable")
+    present_first = np.argsort(~chosen, axis=1, kind="stable")
     return np.asarray(present_first[np.arange(len(servers)), ranks])
 
 
