@@ -13,8 +13,9 @@ import msgspec
 import pytest
 
 from enbanc.lab.conditions import Conditions, Firm, plain, reference
-from enbanc.lab.links.emulator import HOST, LinksConfig, Route
+from enbanc.lab.links.emulator import HOST, LinksConfig
 from enbanc.lab.ports import Ports
+from enbanc.wire.proxies import Proxy
 
 Serve = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 BLOCK = bytes(1 << 18)
@@ -22,12 +23,13 @@ PATIENCE_S = 120
 
 
 class Rig:
-    def __init__(self, routes: list[Route], controls: aiohttp.ClientSession) -> None:
-        self.routes, self.controls = routes, controls
+    def __init__(self, ports: dict[int, int], target: str, controls: aiohttp.ClientSession) -> None:
+        self.ports, self.target, self.controls = ports, target, controls
         self.writers: list[asyncio.StreamWriter] = []
 
     async def dial(self, firm: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-        reader, writer = await asyncio.open_connection(HOST, self.routes[firm].port, limit=1 << 20)
+        tunnel = await Proxy(HOST, self.ports[firm], b"").tunnel(self.target, PATIENCE_S)
+        reader, writer = await asyncio.open_connection(sock=tunnel, limit=1 << 20)
         self.writers.append(writer)
         return reader, writer
 
@@ -40,16 +42,17 @@ async def links(folder: Path, conditions: Conditions, serve: Serve) -> AsyncIter
 
     server = await asyncio.start_server(accept, HOST, 0, limit=1 << 20)
     with contextlib.closing(Ports()) as ports, contextlib.closing(server):
-        target = server.sockets[0].getsockname()[1]
-        routes = [Route(firm, ports.reserve(), target) for firm in range(len(conditions.firms))]
-        config = LinksConfig(conditions, routes, ports.reserve(), "key", processes=min(len(routes), 3))
+        target = f"{HOST}:{server.sockets[0].getsockname()[1]}"
+        proxies = {firm: ports.reserve() for firm in range(len(conditions.firms))}
+        processes = min(len(proxies), 3)
+        config = LinksConfig(conditions, proxies, frozenset([target]), ports.reserve(), "key", processes)
         (folder / "links.json").write_bytes(msgspec.json.encode(config))
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-m", "enbanc.lab.links", folder / "links.json"
         )
         url = f"http://{HOST}:{config.control_port}"
         async with aiohttp.ClientSession(url, headers={"Authorization": "Bearer key"}) as controls:
-            rig = Rig(routes, controls)
+            rig = Rig(proxies, target, controls)
             try:
                 while process.returncode is None:
                     with contextlib.suppress(aiohttp.ClientConnectionError):
@@ -187,12 +190,20 @@ async def test_a_receiver_that_does_not_read_stops_the_sender(tmp_path: Path) ->
 
 
 async def test_a_hang_up_follows_the_last_bytes(tmp_path: Path) -> None:
-    async def farewell(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def farewell(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readexactly(5)
         writer.write(b"goodbye")
 
     async with links(tmp_path, Conditions((Firm(rtt_ms=20),)), farewell) as rig:
-        reader, _ = await rig.dial(0)
+        reader, writer = await rig.dial(0)
+        writer.write(b"hello")
         assert await reader.read() == b"goodbye"
+
+
+async def test_it_leads_only_to_the_coordinators(tmp_path: Path) -> None:
+    async with links(tmp_path, plain(2), echo) as rig:
+        with pytest.raises(OSError, match="does not allow"):
+            await Proxy(HOST, rig.ports[0], b"").tunnel(f"{HOST}:{rig.ports[1]}", PATIENCE_S)
 
 
 async def test_the_controls_need_the_key(tmp_path: Path) -> None:

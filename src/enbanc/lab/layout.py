@@ -44,7 +44,7 @@ class Address(NamedTuple):
 
 
 class Layout:
-    """With `links`, workers dial the link emulator, which dials the coordinators for them."""
+    """With `links`, workers reach the coordinators through the link emulator, as their proxy."""
 
     def __init__(
         self,
@@ -95,12 +95,12 @@ class Layout:
         }
         return [self._node(name, configure[role_of(name)](name)) for name in names]
 
-    def emulator(self) -> Node:
-        path = self._home.root / "config" / "links.json"
+    def emulator(self, name: str = "links") -> Node:
+        path = self._home.root / "config" / f"{name}.json"
         write_json(path, self._links)
         command = [sys.executable, "-m", "enbanc.lab.links", str(path)]
-        folder, log = self._home.node("links"), self._home.log("links")
-        return Node(role="link", name="links", command=command, data_dir=folder, log=log)
+        folder, log = self._home.node(name), self._home.log(name)
+        return Node(role="link", name=name, command=command, data_dir=folder, log=log)
 
     def _of(self, role: str) -> list[Address]:
         return [self._addresses[name] for name in of_role(role, self._addresses)]
@@ -152,8 +152,6 @@ class Layout:
     def _worker(self, name: str) -> Config:
         index, server = seat_of(name)
         firm, targets = self._conditions.firms[index], self._of("coordinator")
-        if self._links is not None:
-            targets = [Address(HOST, route.port) for route in self._links.routes if route.firm == index]
         twins = [
             self._addresses[each] for each in of_role("worker", self._addresses) if seat_of(each)[0] == index
         ]
@@ -164,8 +162,7 @@ class Layout:
             identity=self.identity(name),
             models=[str(folder) for folder in sorted(self._home.firm(index).glob("model*/"))],
             coordinators=[str(target) for target in targets],
-            proxy=DIRECT,
-            discover=not self._links,  # or it might find a way past the emulator
+            proxy=f"http://{HOST}:{self._links.ports[index]}" if self._links else DIRECT,
             max_entries=self._max_entries,
             record=str(self._home.node(name) / "disclosed.jsonl"),
             cache_tokens=self._conditions.cache_tokens,

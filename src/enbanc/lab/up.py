@@ -22,7 +22,7 @@ from enbanc.lab.hollow.nodes import hollowed, keep_apart
 from enbanc.lab.home import Home, Progress
 from enbanc.lab.keeper import Keeper, check_database
 from enbanc.lab.layout import PORTS, Address, Layout
-from enbanc.lab.links.emulator import HOST, LinksConfig, Route
+from enbanc.lab.links.emulator import HOST, LinksConfig
 from enbanc.lab.manifest import Hollow, Manifest, manifest_path, write_json
 from enbanc.lab.ports import Ports
 from enbanc.lab.supervisor import Node, Supervisor
@@ -184,12 +184,9 @@ def _addresses(home: Home, names: Sequence[str], ports: Ports, options: Options)
 
 
 def _links(home: Home, conditions: Conditions, addresses: dict[str, Address], ports: Ports) -> LinksConfig:
-    routes = [
-        Route(firm, ports.reserve(), addresses[coordinator].port)
-        for firm in range(len(conditions.firms))
-        for coordinator in of_role("coordinator", addresses)
-    ]
-    return LinksConfig(conditions, routes, ports.reserve(), home.identity().admin_key)
+    proxies = {firm: ports.reserve() for firm in range(len(conditions.firms))}
+    targets = frozenset(str(addresses[name]) for name in of_role("coordinator", addresses))
+    return LinksConfig(conditions, proxies, targets, ports.reserve(), home.identity().admin_key)
 
 
 def _wait_until_serving(supervisor: Supervisor, home: Home, manifest: Manifest, names: Sequence[str]) -> None:

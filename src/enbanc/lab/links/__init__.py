@@ -1,1 +1,1 @@
-"""The link emulator: a TCP relay that delays, caps, counts and cuts the traffic of each firm."""
+"""The link emulator: a proxy that delays, caps, counts and cuts the traffic of each firm."""

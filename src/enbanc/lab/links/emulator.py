@@ -21,17 +21,12 @@ _FIRMS_A_PROCESS = 6
 _CORES_A_PROCESS = 8
 
 
-class Route(msgspec.Struct, frozen=True):
-    """Connections to `port` cross the link of `firm` and come out at `target`, both on loopback."""
-
-    firm: int
-    port: int
-    target: int
-
-
 class LinksConfig(msgspec.Struct, frozen=True):
     conditions: Conditions
-    routes: list[Route]
+    ports: dict[int, int]
+    """By firm, the port on loopback of the proxy that leads across its link."""
+    targets: frozenset[str]
+    """The coordinators' addresses. The proxies lead nowhere else."""
     control_port: int
     key: str
     processes: int | None = None
@@ -53,7 +48,7 @@ class Emulator:
 
     def run(self) -> None:
         """Serve until any of the processes ends. The first also has the controls."""
-        useful = min(len(self._up) // _FIRMS_A_PROCESS, usable_cores() // _CORES_A_PROCESS)
+        useful = min(len(self._config.ports) // _FIRMS_A_PROCESS, usable_cores() // _CORES_A_PROCESS)
         count = self._config.processes or max(useful, 1)
         forking, children = multiprocessing.get_context("fork"), []
         for number in range(1, count):
@@ -64,25 +59,24 @@ class Emulator:
                 listener.close()
         uvloop.run(self._serve(self._listen(0, count), [child.sentinel for child in children], controls=True))
 
-    def _listen(self, number: int, count: int) -> dict[socket.socket, Route]:
-        routes = (route for route in self._config.routes if route.firm % count == number)
-        return {socket.create_server((HOST, route.port)): route for route in routes}
+    def _listen(self, number: int, count: int) -> dict[socket.socket, int]:
+        """Each one's firm."""
+        ports = list(self._config.ports.items())[number::count]
+        return {socket.create_server((HOST, port)): firm for firm, port in ports}
 
-    def _run_child(self, listeners: dict[socket.socket, Route]) -> None:
+    def _run_child(self, listeners: dict[socket.socket, int]) -> None:
         parent = multiprocessing.parent_process()
         assert parent is not None
         uvloop.run(self._serve(listeners, [parent.sentinel], controls=False))
 
-    async def _serve(
-        self, listeners: dict[socket.socket, Route], others: list[int], *, controls: bool
-    ) -> None:
+    async def _serve(self, listeners: dict[socket.socket, int], others: list[int], *, controls: bool) -> None:
         """`others` become readable when those processes end."""
         loop, timetable, ended = asyncio.get_running_loop(), Timetable(), asyncio.Event()
         for sentinel in others:
             loop.add_reader(sentinel, ended.set)
-        for listener, route in listeners.items():
-            paths = self._up[route.firm], self._down[route.firm]
-            await loop.create_server(partial(Caller, *paths, timetable, (HOST, route.target)), sock=listener)
+        for listener, firm in listeners.items():
+            caller = partial(Caller, self._up[firm], self._down[firm], timetable, self._config.targets)
+            await loop.create_server(caller, sock=listener, backlog=socket.SOMAXCONN)
         if controls:
             runner = web.AppRunner(self._controls(), access_log=None)
             await runner.setup()

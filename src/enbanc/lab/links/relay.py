@@ -3,10 +3,14 @@
 import asyncio
 import socket
 import time
+from collections.abc import Container
 from functools import partial
 from typing import cast
 
+import h11
+
 from enbanc.lab.links.shaping import Path, Timetable
+from enbanc.wire import address
 
 _RECEIVE_BUFFER = 1 << 18
 
@@ -91,25 +95,45 @@ class End(asyncio.Protocol):
 
 
 class Caller(End):
-    """The firm's end, which dials the coordinator on the firm's behalf."""
+    """The firm's end. It is an HTTP proxy, which dials one of `targets` on the firm's behalf.
 
-    def __init__(self, up: Path, down: Path, timetable: Timetable, target: tuple[str, int]) -> None:
+    It accepts at once, and outside the link, so that asking it costs the firm nothing.
+    """
+
+    def __init__(self, up: Path, down: Path, timetable: Timetable, targets: Container[str]) -> None:
         super().__init__(up, timetable)
         self.peer = End(down, timetable)
         self.peer.peer = self
-        self._target = target
+        self._targets = targets
+        self._http: h11.Connection | None = h11.Connection(h11.SERVER)
         self._early: list[bytes] | None = []
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        self._path.hold(self._start_dialling)
-
-    def _start_dialling(self) -> None:
-        self._dialling = asyncio.ensure_future(self._dial())
-
-    async def _dial(self) -> None:
+    def data_received(self, data: bytes) -> None:
+        if self._http is None:
+            super().data_received(data)
+            return
+        self._http.receive_data(data)
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self.peer, *self._target)
+            request = self._http.next_event()
+        except h11.ProtocolError:
+            self._write(b"")
+            return
+        if not isinstance(request, h11.Request):
+            return
+        if request.method == b"CONNECT" and (target := request.target.decode()) in self._targets:
+            self._http = None
+            self._write(b"HTTP/1.1 200 OK\r\n\r\n")
+            self._path.hold(partial(self._start_dialling, target))
+        else:
+            self._write(b"HTTP/1.1 403 Forbidden\r\n\r\n")
+            self._write(b"")
+
+    def _start_dialling(self, target: str) -> None:
+        self._dialling = asyncio.ensure_future(self._dial(target))
+
+    async def _dial(self, target: str) -> None:
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: self.peer, *address.split(target))
         except OSError as error:
             self.peer.connection_lost(error)
         early, self._early = self._early or [], None
