@@ -43,6 +43,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     links: str | None = None
     """The address of the link emulator's controls."""
     hollow: Hollow = Hollow()
+    hosts: dict[str, str] = {}
+    """In a cluster of several machines, the address of each one's meters."""
 
     def process(self, name: str) -> Process:
         return {process.name: process for process in self.processes}[name]

@@ -107,8 +107,10 @@ class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def deal(nodes: Sequence[str], addresses: Sequence[str]) -> list[Host]:
-    """Hosts named after their addresses, which take the nodes in turn."""
-    return [Host(at, at, list(nodes[index :: len(addresses)])) for index, at in enumerate(addresses)]
+    """Hosts named after their addresses, with equal runs of the nodes. So a firm's servers stay together."""
+    ends = [len(nodes) * index // len(addresses) for index in range(len(addresses) + 1)]
+    runs = zip(addresses, itertools.pairwise(ends), strict=True)
+    return [Host(at, at, list(nodes[start:end])) for at, (start, end) in runs if start < end]
 
 
 def load_hosts(path: Path) -> Hosts:

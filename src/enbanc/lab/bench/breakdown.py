@@ -13,8 +13,11 @@ from enbanc.lab.bench.gauges import Usage
 from enbanc.lab.bench.sessions import SessionResult
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions
+from enbanc.lab.home import Home
+from enbanc.lab.spread import read_spread
 
 _LEAST_IN_GROUP = 5
+_BUSIEST_HOSTS = 5
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -40,7 +43,9 @@ class Breakdown(msgspec.Struct, frozen=True, kw_only=True):
     links: dict[str, float]
     """The share of each kind of link's capacity that was used, as a mean over the firms."""
     machine: dict[str, float]
-    """The share of this machine's processor time in each state."""
+    """The share of the processors' time in each state."""
+    hosts: dict[str, dict[str, float]] = {}
+    """The same for each of several machines, the least idle first."""
 
 
 def measure(
@@ -58,6 +63,7 @@ def measure(
     size = max(len(ranked) // 100, _LEAST_IN_GROUP)
     middle = max((len(ranked) - size) // 2, 0)
     waited = [totals[f"engine_{phase}"] / max(totals["engine_tokens"], 1) for phase in PHASES]
+    hosts = {host: _shares(own, "machine_") for host, own in usage.hosts.items()}
     return Breakdown(
         limit=limit(conditions, _servers(cluster), lanes, totals) if conditions else None,
         answered_ms=[sum(waited[: at + 1]) for at in range(len(waited))],
@@ -66,6 +72,7 @@ def measure(
         servers=_shares(totals, "activity_"),
         links=links(conditions, totals, usage.seconds) if conditions else {},
         machine=_shares(totals, "machine_"),
+        hosts=dict(sorted(hosts.items(), key=lambda item: item[1].get("idle", 0))),
     )
 
 
@@ -113,9 +120,13 @@ def lines(found: Breakdown) -> Iterator[str]:
     for name, shares in ("servers", found.servers), ("links used", found.links), ("machine", found.machine):
         if shares:
             yield f"  {name}: {percentages(shares)}"
+    for host in list(found.hosts)[:_BUSIEST_HOSTS]:
+        yield f"    {host}: {percentages(found.hosts[host])}"
 
 
 def _servers(cluster: Cluster) -> Counter[int]:
+    if cluster.manifest.hosts:
+        return read_spread(Home(cluster.directory)).servers()
     return Counter(process.firm for process in cluster.manifest.processes if process.firm is not None)
 
 
