@@ -68,15 +68,16 @@ class Counting(test_twins.Stateful):
 class Firm(test_twins.Linked):
     """`passes` has each server's, for the first firm."""
 
-    def __init__(self, open_tokens=None, servers=SERVERS):
-        self.limits, self.passes, self.all_models = Limits(open_tokens, *Bounds()), [], []
+    def __init__(self, open_tokens=None, servers=SERVERS, bounds=None):
+        self.bounds, self.passes, self.all_models = bounds or Bounds(), [], []
+        self.limits = Limits(open_tokens, *self.bounds)
         super().__init__(servers, sessions=0)
 
     def connect(self, link, **options):
         model = Counting(link // self.servers)
         pool = self.limits.pool(model) if link < self.servers else None
         self.scorers[link] = scorer = Scorer(
-            max_entries=1000, audits=True, caches=Caches(pool=lambda _: pool)
+            max_entries=1000, audits=True, caches=Caches(self.bounds, lambda _: pool)
         )
         Rig.connect(self, link, Pooled(model, pool) if pool else model, **options)
         if link < self.servers:
@@ -348,3 +349,15 @@ def test_among_short_texts_a_middling_one_is_read_in_turns_at_a_slow_server(
     firm.ask(text(0, 11_000))
     firm.rounds(3)
     assert bool(batcher.long_reads.queue) == takes_turns
+
+
+def test_an_idle_copy_takes_none_of_the_prefix_caches_room():
+    """OTHER-66."""
+    firm = Firm(servers=2, bounds=Bounds(2 * SIZE + 200))
+    firm.write(text(0), ADA)
+    firm.write(text(1), BEN)
+    firm.ask(text(0) + text(2, 30), ADA, max_tokens=400)
+    firm.rounds(10)
+    for scorer in firm.scorers[:2]:
+        scorer.caches.tick(firm.now)
+    assert [scorer.caches.use.kept > 2 * SIZE for scorer in firm.scorers[:2]] == [True, True]

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.decoding.arrays import I64
 from enbanc.decoding.batches import merged
 from enbanc.decoding.blend import UNIFORM
 from enbanc.forest.changes import pack_edits
@@ -101,6 +102,11 @@ class Scorer:
     def held(self, feed: int) -> int:
         """The room that a feed's homes take."""
         return mirror.held if (mirror := self._mirrors.get(feed)) else 0
+
+    def holds(self, feed: int) -> I64:
+        """By slot, how many tokens of its text this server need not read: ready, parked or cached."""
+        slots = self._mirrors[feed].forest.slots
+        return np.asarray(np.minimum(slots["read"], slots["size"]))
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model

@@ -225,8 +225,9 @@ class Caches:
         )
 
     def _parked(self) -> Bounds:
-        """What open sessions take of the shelf's room."""
-        sizes = [(x.model, int(x.forest.slots["read"] @ (x.parked & x.in_use))) for x in self._in_use]
+        """What open sessions take of the shelf's room. A loan goes straight to a model that parks nothing."""
+        mirrors = (x for x in self._in_use if (pool := self.pool(x.model.fingerprint)) and pool.parking)
+        sizes = [(x.model, int(x.forest.slots["read"] @ (x.parked & x.in_use))) for x in mirrors]
         return Bounds(sum(size for _, size in sizes), sum(size * model.state_bytes for model, size in sizes))
 
     def has_room(self, model: Model, tokens: int) -> bool:
