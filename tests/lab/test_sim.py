@@ -1,5 +1,7 @@
 """The simulator, on small clusters whose speed can be worked out by hand."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -10,6 +12,7 @@ from enbanc.lab.bench.workloads import Request
 from enbanc.lab.conditions import Conditions, Drafter, Firm, reference
 from enbanc.lab.sim import run
 from enbanc.lab.sim.nodes import Costs
+from enbanc.lab.sim.outages import Outage
 from enbanc.lab.sim.roofline import roofline
 from enbanc.lab.sim.trace import CANDIDATES
 from enbanc.lab.sim.world import Scenario, World
@@ -126,3 +129,23 @@ def test_a_sure_but_useless_drafter_costs_under_a_tenth(earlier, pass_ms, positi
         return min(summarize(record).speed for record in records)
 
     assert slowest() > 0.9 * slowest(draft_tokens=0)
+
+
+class Contracts(Same):
+    def requests(self, lane, last_output):
+        yield Request(
+            0, str(lane), {"prompt": f"{lane} " + "the " * 1000 * (1 + lane % 3), "max_tokens": 9000}
+        )
+
+
+def outage_pause_s(*outage, **options):
+    """Of 18 sessions, whose texts a firm's three servers together read in 1.4 s."""
+    firm = Firm(rtt_ms=30, pass_ms=20, position_us=100, servers=3)
+    scenario = Scenario(Conditions((firm,)), Timing(0, 15, 0), coordinators=2, costs=FREE, draft_tokens=1)
+    world = World(replace(scenario, outage=Outage(*outage, **options)), certain(1), standin_tokenizer())
+    return world.play(Contracts(18))[1]["outage_pause_s"]
+
+
+@pytest.mark.parametrize("kind", ["kill", "freeze"])
+def test_a_lost_server_pauses_nobody_for_long(kind):
+    assert 0 < outage_pause_s(kind, 5, 5, servers=1) < 0.5

@@ -2,7 +2,7 @@
 
 import contextlib
 import dataclasses
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 import typer
@@ -14,12 +14,14 @@ from enbanc.lab.bench.builtin import NAMES, TIMINGS
 from enbanc.lab.conditions import load_conditions
 from enbanc.lab.drafting import drafter_folder
 from enbanc.lab.sim import run
+from enbanc.lab.sim.outages import Outage
 from enbanc.lab.sim.world import Scenario
 from enbanc.lab.study.panel import run_all
 from enbanc.lab.topology import usable_cores
 from enbanc.tuning import Tuning
 
 app = typer.Typer()
+_Kind = TypeVar("_Kind")
 _AS_BENCH = "As for `enbanc bench`."
 
 
@@ -41,6 +43,10 @@ def simulate(
     ] = None,
     coordinators: Annotated[int, Option(min=1, max=64)] = 6,
     servers_per_firm: Annotated[int, Option(min=1, max=8)] = 1,
+    outage: Annotated[
+        str | None,
+        Option(help="Servers to lose, as in kind=kill,at_s=30,away_s=8,firm=1,servers=1. Or kind=freeze."),
+    ] = None,
     lanes: Annotated[int | None, Option(min=1)] = None,
     warm_up: Annotated[float | None, Option(min=0, help=_AS_BENCH)] = None,
     window: Annotated[float | None, Option(min=1, help=_AS_BENCH)] = None,
@@ -62,7 +68,10 @@ def simulate(
         policy=policy,
         draft_tokens=draft_tokens,
         tuning=_tuning(changes or []),
+        outage=_parsed(outage.split(","), Outage) if outage else None,
     )
+    if scenario.outage and scenario.outage.firm >= len(scenario.conditions.firms):
+        raise typer.BadParameter(f"the conditions have no firm {scenario.outage.firm}")
     with orderly(interrupted=130), contextlib.closing(Bars()) as bars:
         folder, outcomes = drafter_folder(drafter or scenario.conditions.drafter.model or "distilled"), []
         scenarios = [dataclasses.replace(scenario, seed=seed + number) for number in range(runs)]
@@ -77,11 +86,14 @@ def simulate(
 
 
 def _tuning(changes: list[str]) -> Tuning:
-    values = dict(change.partition("=")[::2] for change in changes)
     names = [field.name for field in dataclasses.fields(Tuning)]
-    if unknown := values.keys() - names:
+    if unknown := {change.partition("=")[0] for change in changes}.difference(names):
         raise typer.BadParameter(f"{min(unknown)} is not one of: {', '.join(names)}")
+    return _parsed(changes, Tuning)
+
+
+def _parsed(settings: list[str], kind: type[_Kind]) -> _Kind:
     try:
-        return msgspec.convert(values, Tuning, strict=False)
+        return msgspec.convert(dict(each.partition("=")[::2] for each in settings), kind, strict=False)
     except msgspec.ValidationError as error:
         raise typer.BadParameter(str(error)) from None

@@ -14,6 +14,7 @@ from enbanc.lab.conditions import Firm
 from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import DrafterNode, Timed
 from enbanc.lab.sim.timeline import Timeline
+from enbanc.models.base import Model
 from enbanc.models.probe import FULL, SHORT, Probe
 from enbanc.tuning import Tuning
 from enbanc.wire.twins import Beat
@@ -96,7 +97,8 @@ class Coordinator:
         commit: Callable[[Decided], None],
     ) -> None:
         self.engine, self.number, self.busy_s = engine, number, 0.0
-        self.servers: list[Server] = []
+        self.servers: dict[int, Server] = {}
+        """By link."""
         self._time, self._costs, self._commit = time, costs, commit
         self._inbox: list[tuple[int, bytes]] = []
         self._free_at, self._wake_at = 0.0, math.inf
@@ -108,6 +110,18 @@ class Coordinator:
         engine.use_drafter(self._drafter if is_cheap(first.cost) else first)
         for second in others:
             engine.use_second_drafter(second)
+
+    def seat(self, server: "Server", quickest_s: float) -> None:
+        self.servers[server.link] = server
+        self.engine.attach(server.link, *server.name, max_entries=128, audits=False)
+        self.engine.expect(server.link, quickest_s)
+        self.wake(self._time.now)
+
+    def unseat(self, link: int) -> None:
+        del self.servers[link]
+        self._inbox = [each for each in self._inbox if each[0] != link]
+        self.engine.detach(link)
+        self.wake(self._time.now)
 
     def hear(self, link: int, payload: bytes) -> None:
         self._inbox.append((link, payload))
@@ -139,7 +153,7 @@ class Coordinator:
         for link, payload in step.sends:
             now += costs.send
             server = self.servers[link]
-            self._time.at(now, server.down.send, len(payload), server.hear, self.number, payload)
+            self._time.at(now, server.down.send, len(payload), server.live(server.hear), self.number, payload)
         for process in self._processes:
             for payload in process.unsent:
                 now += costs.brief
@@ -158,21 +172,30 @@ class Server:
         self,
         time: Timeline,
         link: int,
+        name: tuple[int, int],
+        model: Model,
         firm: Firm,
         paths: tuple[Link, Link],
         costs: Costs,
         seed: int,
         tuning: Tuning,
-        caches: Caches,
+        caches: Callable[[], Caches],
     ) -> None:
-        self.scorer = Scorer(max_entries=128, audits=False, caches=caches, tuning=tuning, probed=True)
+        """`name` is its firm's index and its own number."""
+        self.link, self.name, self._model = link, name, model
+        self._start: Callable[[], Scorer] = lambda: Scorer(
+            max_entries=128, audits=False, caches=caches(), tuning=tuning, probed=True
+        )
+        self.scorer = self._start()
         self.up, self.down = paths
-        self.coordinators: list[Coordinator] = []
-        self.twins: list[Server] = []
-        """All of the firm's servers, by number, if they can reach each other."""
+        self.coordinators: dict[int, Coordinator] = {}
+        """Those of its cells, by number."""
+        self.twins: dict[int, Server] = {}
+        """The firm's other servers in those cells, by number, if they can reach each other."""
+        self._connected, self._connections = False, 0
         self._port, self._tuning, self._poll_at = Port(firm.state_us / 1e6), tuning, 0.0
         self.totals: defaultdict[str, float] = defaultdict(float)
-        self._time, self._link, self._firm, self._costs = time, link, firm, costs
+        self._time, self._firm, self._costs = time, firm, costs
         self._random = random.Random(f"stalls {seed} {link}")
         self._passing, self._frozen_s, self._frozen_until = False, 0.0, 0.0
         self._due: Probe | None = None
@@ -184,6 +207,59 @@ class Server:
         self._firm = firm
         self.up.become(firm)
         self.down.become(firm)
+
+    def live(self, action: Callable[..., None]) -> Callable[..., None]:
+        """The action, unless the present connections have ended by the time it is due."""
+        connections = self._connections
+        return lambda *arguments: action(*arguments) if connections == self._connections else None
+
+    def connect(self) -> None:
+        self._connected, self._passing = True, False
+        for number, coordinator in self.coordinators.items():
+            self.scorer.attach(number, self._model)
+            coordinator.seat(self, (self._firm.rtt_ms + self._firm.pass_ms) / 1e3 + 2 * self._costs.hop)
+        for twin in self.twins.values():
+            if twin._connected:
+                for one, other in (self, twin), (twin, self):
+                    one.scorer.exchange.link(other.name[1])
+                    one._tell_links()
+
+    def hang_up(self) -> None:
+        """It keeps what it has read."""
+        self._connected, self._connections = False, self._connections + 1
+        self._passing = True  # so that no pass begins
+        for number, coordinator in self.coordinators.items():
+            self.scorer.detach(number)
+            coordinator.unseat(self.link)
+        for twin in self.twins.values():
+            for one, other in (self, twin), (twin, self):
+                one.scorer.exchange.unlink(other.name[1])
+                one._port.forget(other.name[1])
+                one._tell_links()
+
+    def die(self) -> None:
+        self.hang_up()
+        self.scorer, self._due = self._start(), None
+
+    def report(self) -> None:
+        if self._connected and self._time.now >= self._frozen_until:
+            self.scorer.caches.tick(self._time.now)
+            load = self.scorer.load
+            for number, coordinator in self.coordinators.items():
+                coordinator.engine.overhear(self.link, load, self.scorer.progress([number]))
+
+    def freeze(self, seconds: float, beat_due_s: float = 0.0) -> None:
+        self._frozen_s += seconds
+        self._frozen_until = max(self._frozen_until, self._time.now) + seconds
+        self.totals["stalled_s"] += seconds
+        if linked := self.scorer.exchange.linked:
+            watcher = self.twins[watcher_of(self.name[1], linked)]
+            missed_at = self._time.now + beat_due_s + self._tuning.beat_grace_s
+            self._time.at(missed_at, watcher.live(watcher._miss), self)
+
+    def _tell_links(self) -> None:
+        for coordinator in self.coordinators.values():
+            coordinator.engine.note_twins(self.link, self.scorer.exchange.linked)
 
     def hear(self, feed: int, payload: bytes) -> None:
         self.scorer.receive(feed, payload, self._time.now)
@@ -206,7 +282,7 @@ class Server:
             self._beat()
             self._passing = True
             lasts_s, passes = self._charge(work)
-            time.at(time.now + lasts_s, self._end, work, self._frozen_s, passes)
+            time.at(time.now + lasts_s, self.live(self._end), work, self._frozen_s, passes)
         elif self.twins:
             if self.scorer.exchange.has_news(time.now):
                 self._beat()
@@ -223,13 +299,14 @@ class Server:
         for number, beat in self.scorer.exchange.beats(self._time.now, 0, NONE):
             self._port.send(beat, self._time.now)
             self.totals["taken"] += sum(parcel.shape[0] for parcel in beat.parcels)
-            self._time.at(self._time.now + self._costs.hop, self.twins[number]._hear_twin, self, beat)
+            twin = self.twins[number]
+            self._time.at(self._time.now + self._costs.hop, self.live(twin.live(twin._hear_twin)), self, beat)
 
     def _hear_twin(self, twin: "Server", beat: Beat) -> None:
         if self._time.now < self._frozen_until:
-            self._time.at(self._frozen_until, self._hear_twin, twin, beat)
+            self._time.at(self._frozen_until, twin.live(self.live(self._hear_twin)), twin, beat)
             return
-        self.scorer.exchange.hear(number := self.twins.index(twin), beat, self._time.now)
+        self.scorer.exchange.hear(number := twin.name[1], beat, self._time.now)
         self._port.receive(number, beat, self._time.now)
         if beat.wants:
             self._begin()
@@ -238,11 +315,10 @@ class Server:
 
     def _miss(self, twin: "Server") -> None:
         if self._time.now < self._frozen_until:
-            self._time.at(self._frozen_until, self._miss, twin)
+            self._time.at(self._frozen_until, self.live(self._miss), twin)
         elif self._time.now < twin._frozen_until:
-            number = self.twins.index(twin)
-            for coordinator in self.coordinators:
-                self.up.send(self._costs.frame_bytes, coordinator.hear_alarm, self._link, number)
+            for each in self.coordinators.values():
+                self.up.send(self._costs.frame_bytes, self.live(each.hear_alarm), self.link, twin.name[1])
 
     def _charge(self, work: Pass) -> tuple[float, int]:
         """Add a pass to the totals. Returns how long it lasts, and how many `Pacer` would charge."""
@@ -272,29 +348,24 @@ class Server:
     def _end(self, work: Pass, frozen_s: float, may_stall: int) -> None:
         for _ in range(may_stall):
             if self._random.random() < self._firm.stall_rate:
-                self._freeze(self._costs.hop)
+                self._stall(self._costs.hop)
         if self._frozen_s > frozen_s:
-            self._time.at(self._time.now + self._frozen_s - frozen_s, self._end, work, self._frozen_s, 0)
+            ends_at = self._time.now + self._frozen_s - frozen_s
+            self._time.at(ends_at, self.live(self._end), work, self._frozen_s, 0)
             return
         for answer in work.finish(work.run()):
             size = self._costs.frame_bytes + len(answer.payload) + answer.entries * self._costs.id_bytes
-            self.up.send(size, self.coordinators[answer.feed].hear, self._link, answer.payload)
+            self.up.send(size, self.live(self.coordinators[answer.feed].hear), self.link, answer.payload)
         self.scorer.exchange.end_packing(proven=not self._due)
-        self._time.at(self._time.now + self._costs.between_passes, self._rest)
+        self._time.at(self._time.now + self._costs.between_passes, self.live(self._rest))
 
     def _rest(self) -> None:
         self._passing = False
         self._begin()
 
     def _stall_by_time(self) -> None:
-        self._freeze(self._random.uniform(0, max(self._firm.pass_ms / 1e3, self._tuning.beat_s)))
+        self._stall(self._random.uniform(0, max(self._firm.pass_ms / 1e3, self._tuning.beat_s)))
         self._time.at(self._time.now + self._random.expovariate(self._firm.stalls_per_s), self._stall_by_time)
 
-    def _freeze(self, beat_due_s: float) -> None:
-        seconds = self._random.uniform(*self._firm.stall_ms) / 1e3
-        self._frozen_s += seconds
-        self._frozen_until = max(self._frozen_until, self._time.now) + seconds
-        self.totals["stalled_s"] += seconds
-        if self.twins:
-            watcher = self.twins[watcher_of(self.twins.index(self), self.scorer.exchange.linked)]
-            self._time.at(self._time.now + beat_due_s + self._tuning.beat_grace_s, watcher._miss, self)
+    def _stall(self, beat_due_s: float) -> None:
+        self.freeze(self._random.uniform(*self._firm.stall_ms) / 1e3, beat_due_s)

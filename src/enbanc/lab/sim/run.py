@@ -57,6 +57,8 @@ class Outcome:
     account_s: dict[str, float]
     """A server's time for each token of each lane. The parts sum to the mean time of a token."""
     roofline: Roofline
+    outage_pause_s: float
+    """The longest of any session that an outage met, or 0."""
 
 
 def recording(trial: Trial) -> U16:
@@ -109,18 +111,21 @@ def simulate(trial: Trial) -> Outcome:
     account = {part: seconds * lanes / written for part, seconds in spent.items()}
     read = min(used["server_read"] / firms, used["prompt_tokens"]) / written
     length = float(np.mean([session.length for session in report.sessions]))
-    return Outcome(report, account, roofline(scenario, codes, math.ceil(lanes), read, length))
+    best = roofline(scenario, codes, math.ceil(lanes), read, length)
+    return Outcome(report, account, best, used["outage_pause_s"])
 
 
 def lines(outcomes: list[Outcome]) -> Iterator[str]:
     """Each run's main figures, and then the means of all."""
     reports = [outcome.report for outcome in outcomes]
-    for report in reports:
+    for report, outcome in zip(reports, outcomes, strict=True):
         yield (
             f"seed {report.setup['seed']}: slowest 1% {report.slowest_1pct:.1f}, median {report.median:.1f}, "
             f"first token p99 {report.first_token_s.p99:.2f} s, pause p99 {report.longest_pause_s.p99:.2f} s"
         )
         yield from (f"  {line}" for line in waits(report) if report.reading)
+        if outcome.outage_pause_s:
+            yield f"  longest pause of a session that the outage met: {outcome.outage_pause_s:.2f} s"
     best = Roofline(*np.mean([outcome.roofline for outcome in outcomes], axis=0))
     yield (
         f"roofline: {best.speed:.1f} tokens/s, from {1e3 * best.rounds_s:.1f} ms a token for rounds, "

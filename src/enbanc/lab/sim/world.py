@@ -1,6 +1,6 @@
 """A simulated cluster, and the lanes of a workload that play against it as `enbanc bench` would.
 
-It has no follow-ups, published precedents or faults other than stalls, and the store is only a delay.
+It has no follow-ups or published precedents, only its servers have faults, and the store is only a delay.
 """
 
 import itertools
@@ -24,10 +24,11 @@ from enbanc.forest.work import Tagged
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Timing
 from enbanc.lab.bench.workloads import Request, Workload, blinded
-from enbanc.lab.conditions import Conditions, firm_name
+from enbanc.lab.conditions import Conditions, Firm, firm_name
 from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import Timed
 from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
+from enbanc.lab.sim.outages import Outage
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
 from enbanc.tagging.tags import LONG_RUN
@@ -63,6 +64,7 @@ class Scenario:
     tuning: Tuning = field(default_factory=Tuning)
     costs: Costs = field(default_factory=Costs)
     slowdown: Slowdown | None = None
+    outage: Outage | None = None
 
 
 @dataclass(slots=True)
@@ -81,6 +83,10 @@ def _drafters(scenario: Scenario, codes: U16) -> list[Timed]:
         Timed(Replay("drafter", scores), Pace(timed.pass_ms, timed.position_us), scenario.costs.drafted)
         for scores, timed in zip(recorded, (conditions.drafter, conditions.second_drafter), strict=False)
     ]
+
+
+def _caches(bounds: Bounds, firm: Firm, model: Replay) -> Caches:
+    return Caches(bounds, {model.fingerprint: Limits(firm.open_tokens, *bounds).pool(model)}.get)
 
 
 class World:
@@ -104,27 +110,22 @@ class World:
         servers = scenario.conditions.servers(scenario.servers_per_firm)
         for index, firm in enumerate(firms):
             paths = Link(time, firm, costs, ingress), Link(time, firm, costs)
-            for twin in range(servers[index]):
-                link = len(self.servers)
-                bounds = Bounds(scenario.conditions.cache_tokens)
-                pools = {models[index].fingerprint: Limits(firm.open_tokens, *bounds).pool(models[index])}
-                caches = Caches(bounds, pools.get)
-                server = Server(time, link, firm, paths, costs, scenario.seed, scenario.tuning, caches)
-                server.coordinators = self.coordinators
-                self.servers.append(server)
+            caches = partial(_caches, Bounds(scenario.conditions.cache_tokens), firm, models[index])
+            parts = models[index], firm, paths, costs, scenario.seed, scenario.tuning, caches
+            own = [Server(time, len(self.servers) + at, (index, at), *parts) for at in range(servers[index])]
+            self.servers += own
+            for server in own:
+                server.coordinators = dict(enumerate(self.coordinators))
+                if firm.state_us < math.inf:
+                    server.twins = {at: twin for at, twin in enumerate(own) if twin is not server}
+                server.connect()
                 if slowdown := scenario.slowdown:
                     time.at(slowdown.at_s, server.become, slowdown.conditions.firms[index])
-                for coordinator in self.coordinators:
-                    coordinator.servers = self.servers
-                    server.scorer.attach(coordinator.number, models[index])
-                    coordinator.engine.attach(link, index, twin, max_entries=128, audits=False)
-                    coordinator.engine.expect(link, (firm.rtt_ms + firm.pass_ms) / 1e3 + 2 * costs.hop)
-                    coordinator.wake(0)
-            if servers[index] > 1 and firm.state_us < math.inf:
-                self._link(len(self.servers) - servers[index], self.servers[-servers[index] :])
+            if scenario.outage and scenario.outage.firm == index:
+                scenario.outage.schedule(time, own)
         self._playing: dict[str, _Playing] = {}
         self._records: list[Attempt] = []
-        self._prompt_tokens = 0
+        self._prompt_tokens, self._outage_pause_s = 0, 0.0
         self._lines: dict[str, I64] = {}
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
         self._tell_spenders()
@@ -147,16 +148,10 @@ class World:
         ):
             time.run(time.now + _POLL_S)
         for playing in self._playing.values():
+            self._note_pause(playing.record)
             playing.record.ended = time.now
+        used["outage_pause_s"] = self._outage_pause_s
         return list(filter(timing.counts, self._records)), used
-
-    def _link(self, first_link: int, twins: list[Server]) -> None:
-        for own, server in enumerate(twins):
-            server.twins = twins
-            for number in set(range(len(twins))) - {own}:
-                server.scorer.exchange.link(number)
-            for coordinator in self.coordinators:
-                coordinator.engine.note_twins(first_link + own, server.scorer.exchange.linked)
 
     def _tell_spenders(self) -> None:
         accounts, now = [coordinator.engine.fairness for coordinator in self.coordinators], self.time.now
@@ -166,11 +161,8 @@ class World:
         self.time.at(now + _STATUS_S, self._tell_spenders)
 
     def _report(self) -> None:
-        for link, server in enumerate(self.servers):
-            server.scorer.caches.tick(self.time.now)
-            load = server.scorer.load
-            for coordinator in self.coordinators:
-                coordinator.engine.overhear(link, load, server.scorer.progress([coordinator.number]))
+        for server in self.servers:
+            server.report()
         self.time.at(self.time.now + _REPORT_S, self._report)
 
     def _held(self) -> dict[str, int]:
@@ -240,6 +232,7 @@ class World:
         if (playing := self._playing.get(decided.session)) is None:
             return
         record, now = playing.record, self.time.now
+        self._note_pause(record)
         record.receive(decided.tokens, now, self._scenario.timing.window)
         if record.stopped or len(record.tokens) == record.body["max_tokens"]:
             record.ended, record.outcome = now, "finished"
@@ -247,6 +240,11 @@ class World:
             self.time.at(now + self._scenario.costs.submit, self._cancel, decided.session, playing.owner)
             playing.output[:] = record.tokens
             self._next(record.lane, playing.rest, playing.output)
+
+    def _note_pause(self, record: Attempt) -> None:
+        outage, now = self._scenario.outage, self.time.now
+        if outage and record.first is not None and record.last and record.first < outage.at_s < now:
+            self._outage_pause_s = max(self._outage_pause_s, now - record.last)
 
     def _cancel(self, name: str, owner: Coordinator) -> None:
         owner.engine.close(name)
