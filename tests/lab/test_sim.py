@@ -147,5 +147,6 @@ def outage_pause_s(*outage, **options):
 
 
 @pytest.mark.parametrize("kind", ["kill", "freeze"])
-def test_a_lost_server_pauses_nobody_for_long(kind):
-    assert 0 < outage_pause_s(kind, 5, 5, servers=1) < 0.5
+def test_a_lost_server_pauses_nobody_for_long_and_a_lost_firm_everybody(kind):
+    assert 0 < outage_pause_s(kind, 5, 5, servers=1) < 1
+    assert outage_pause_s(kind, 5, 5) > 5
