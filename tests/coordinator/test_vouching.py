@@ -32,7 +32,7 @@ async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court:
     session = (await court.store.sessions.create(new, owner="me"))[0].id
     coordinator._sessions.adopt(await court.store.sessions.read(session), panel, 0)
     lacking = {panel.id: ["firm-0"]}
-    other = Status("other", 1, lacking, lacking, {}, [], {}, rosters={panel.id: 1})
+    other = Status("other", 1, lacking, lacking, {}, {}, rosters={panel.id: 1})
 
     def named() -> list[str]:
         feeds = Feeds(lambda _: None, lambda: None, lambda: None)
@@ -83,7 +83,7 @@ async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
     monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: old.now))
     feeds = Feeds(lambda _: None, lambda: None, lambda: None)
     well: dict[str, list[str]] = {old.roster.id: [], new.roster.id: []}
-    idle = Status("idle", 0, well, well, {}, [], {})
+    idle = Status("idle", 0, well, well, {}, {})
     feeds.live = {Feed(): msgspec.structs.replace(coordinator._status(), fit=True), Feed(): idle}
     feeds.review()
     assert feeds.absent(old.roster.id) == ["firm-1"]

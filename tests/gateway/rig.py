@@ -19,7 +19,17 @@ from enbanc.domain.tokenizer import Tokenizer
 from enbanc.gateway.node import serving
 from enbanc.store import Append, Store
 from enbanc.wire.channel import Channel
-from enbanc.wire.feed import Commits, Nudge, SavedTokens, ServerStatus, Status, ToCoordinator
+from enbanc.wire.feed import (
+    Commits,
+    Nudge,
+    SavedTokens,
+    ServerFigures,
+    ServerNews,
+    ServerStatus,
+    Status,
+    Survey,
+    ToCoordinator,
+)
 from enbanc.wire.identity.certificates import Root, key_pem, new_key
 from enbanc.wire.link import Offer
 
@@ -53,6 +63,7 @@ class Puppet:
         self.silent: list[str] = []
         self.heard: list[ToCoordinator] = []
         self.servers: list[ServerStatus] = []
+        self._told: list[ServerStatus] = []
         self._met: set[str] = set()
         self.channels: list[Channel] = []
 
@@ -65,6 +76,8 @@ class Puppet:
                 puppet.report(puppet.silent)
 
             def on_message(self, message: ToCoordinator) -> None:
+                if isinstance(message, Survey):
+                    self.send(ServerFigures(puppet._told, puppet._told))
                 puppet.heard.append(message)
 
         def feed() -> Feed:
@@ -82,7 +95,9 @@ class Puppet:
     def report(self, silent: list[str], **more: Any) -> None:
         self.silent = silent
         lacking = {self.roster.id: silent}
-        self.broadcast(Status(self.name, 0, lacking, lacking, {}, self.servers, {"tokens": 7}, **more))
+        gone, self._told = [(each.firm, each.server) for each in self._told], list(self.servers)
+        self.broadcast(ServerNews(self._told, gone))
+        self.broadcast(Status(self.name, 0, lacking, lacking, {}, {"tokens": 7}, **more))
 
     def offer(self, models: dict[str, list[str]], **traits: Any) -> None:
         """Report one connected server for each of these firms."""

@@ -31,7 +31,7 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
     entry, name = await catalog.current(), (await store.precedents.publish("Lease", FORM.strip())).id
     spans = {str(n): Span(n / 4, (n + 1) / 4) for n in range(4)}
     for owner, span in spans.items():
-        feeds.live[Feed()] = Status(owner, 1000, {entry.id: []}, {}, {}, [], {}, spans={entry.id: span})
+        feeds.live[Feed()] = Status(owner, 1000, {entry.id: []}, {}, {}, {}, spans={entry.id: span})
     affinities, catalogue = (
         Affinities(store, catalog),
         Catalogue(entry.tokenizer, entry.roster.context),

@@ -23,7 +23,7 @@ async def test_a_server_that_is_away_counts_if_it_holds_the_model(tmp_path: Path
         await Standings(store).note_cap(ServerId("firm-0", 0), Cap(128, True, frozenset([model])))
         coordinators = Coordinators(store, catalog, Mock(), Mock(identity=None))
         twin = SimpleNamespace(firm="firm-0", state="serving", max_entries=32)
-        coordinators.feeds.live[Mock()] = Mock(servers=[twin])
+        coordinators.feeds.servers["firm-0", 1] = twin
         discovering = asyncio.create_task(coordinators.discover())
         await until(lambda: catalog.current.await_count > 1)
         discovering.cancel()

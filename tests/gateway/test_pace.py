@@ -9,7 +9,7 @@ from enbanc.coordinator.firms.delays import with_sample
 from enbanc.coordinator.placement.lag import Lag
 from enbanc.domain.health import Pace, Slow
 from enbanc.gateway.status.pace import Recent, pace, slow_parts
-from enbanc.wire.feed import Delays, ServerStatus, Spent, Status
+from enbanc.wire.feed import Delays, ServerStatus, Spent, View
 from enbanc.wire.link import ServerReport
 from enbanc.wire.twins import LinkFault
 from tests.gateway.test_status import server, status
@@ -28,17 +28,22 @@ def worked(
     return delays
 
 
-def moment(seconds: int, servers: list[ServerStatus], firms: dict[str, float], **causes: float) -> Status:
+def moment(seconds: int, servers: list[ServerStatus], firms: dict[str, float], **causes: float) -> View:
     """`firms` and `causes` are shares of one session's time. Rounds take the rest."""
     found, causes["rounds"] = status(*servers), 1 - sum((firms | causes).values())
-    found.spent = Spent(
+    found.status.spent = Spent(
         seconds, *({name: seconds * share for name, share in x.items()} for x in (causes, firms))
     )
     return found
 
 
-def judged(at: Callable[[int], Status], first: int = 10, last: int = 20) -> tuple[Pace | None, list[Slow]]:
-    recent = Recent([[at(first)], [at(last)]])
+def between(first: list[View], last: list[View], **silent_s: float) -> Recent:
+    views = [now._replace(earlier=then.servers) for then, now in zip(first, last, strict=True)]
+    return Recent([[view.status for view in first]], views, silent_s)
+
+
+def judged(at: Callable[[int], View], first: int = 10, last: int = 20) -> tuple[Pace | None, list[Slow]]:
+    recent = between([at(first)], [at(last)])
     return pace(recent, "ab"), list(slow_parts(recent, "ab"))
 
 
@@ -60,7 +65,7 @@ def judged(at: Callable[[int], Status], first: int = 10, last: int = 20) -> tupl
 def test_the_firm_that_sets_the_pace_is_named_with_its_limit(
     share: float, plight: dict[str, Any], limit: str | None
 ) -> None:
-    def at(n: int) -> Status:
+    def at(n: int) -> View:
         servers = [server("a", delays=worked(n)), server("b", delays=worked(n, **plight))]
         return moment(n, servers, {"b": share})
 
@@ -71,7 +76,7 @@ def test_the_firm_that_sets_the_pace_is_named_with_its_limit(
 
 
 def test_one_slow_server_is_not_hidden_by_its_firms_others() -> None:
-    def at(n: int) -> Status:
+    def at(n: int) -> View:
         quick = [server(firm, number, delays=worked(n)) for firm in "ab" for number in range(3)]
         return moment(n, [*quick, server("a", 3, delays=worked(n, 0.11, round_trip_s=0.08))], {"a": 0.4})
 
@@ -87,7 +92,7 @@ def test_one_slow_server_is_not_hidden_by_its_firms_others() -> None:
 def test_a_slow_server_is_named_in_place_of_its_firm_if_a_twin_is_sound(
     twin_s: float, firm: str | None, servers: list[str]
 ) -> None:
-    def at(n: int) -> Status:
+    def at(n: int) -> View:
         own = [server("a", delays=worked(n, twin_s)), server("a", 1, delays=worked(n, 1.5))]
         return moment(n, [*own, server("b", delays=worked(n))], {"a": 0.7})
 
@@ -96,7 +101,7 @@ def test_a_slow_server_is_named_in_place_of_its_firm_if_a_twin_is_sound(
 
 
 def test_a_slow_twin_that_nobody_waits_for_sets_no_pace_and_its_backlog_is_no_answers_time() -> None:
-    def at(n: int) -> Status:
+    def at(n: int) -> View:
         quick = [server(firm, delays=worked(n)) for firm in "ab"]
         return moment(n, [*quick, server("a", 1, delays=worked(n, 1.5, 52.5))], {"a": 0.1})
 
@@ -118,10 +123,10 @@ def test_prompts_that_are_being_read_neither_blame_a_firm_nor_hide_one() -> None
 def test_sessions_that_stand_are_put_to_a_firm_unless_it_is_reading(
     reads: dict[str, int], is_named: bool
 ) -> None:
-    def at(n: int) -> Status:
+    def at(n: int) -> View:
         counts = {name: n * rate for name, rate in reads.items()}
         found = moment(n, [server("a"), server("b", token_s=60e-6, **counts)], {}, reading=1)
-        found.standing = {"b": 19}
+        found.status.standing = {"b": 19}
         return found
 
     said = [each.detail.partition(",")[0] for each in judged(at)[1]]
@@ -148,12 +153,12 @@ def test_a_server_is_mute_only_if_no_coordinator_that_listens_hears_it(
 ) -> None:
     """A view is a share of silence, and whether the link rests, or None if there is no link."""
 
-    def seen(n: int, number: int, share: float, rests: bool | None) -> Status:
+    def seen(n: int, number: int, share: float, rests: bool | None) -> View:
         found = moment(n, [server("a"), *[server("a", 1, rests=bool(rests))] * (rests is not None)], {})
-        found.coordinator, found.spent.mute = f"c{number}", {"a/1": n * share} if share else {}
+        found.status.coordinator, found.status.spent.mute = f"c{number}", {"a/1": n * share} if share else {}
         return found
 
-    recent = Recent([[seen(n, number, *view) for number, view in enumerate(views)] for n in (10, 20)])
+    recent = between(*([seen(n, number, *view) for number, view in enumerate(views)] for n in (10, 20)))
     details = [each.detail for each in slow_parts(recent, "a")]
     assert details == [f"Nothing came from a/1 for {said} of the time."] * bool(said)
 
@@ -170,12 +175,12 @@ def test_a_server_is_mute_only_if_no_coordinator_that_listens_hears_it(
     ],
 )
 def test_a_link_between_twins_is_blamed_only_if_both_are_well(fault: LinkFault, twin: str, said: str) -> None:
-    def at(n: int) -> Status:
+    def at(n: int) -> View:
         servers = [server("a", delays=worked(n), twin_faults={1: fault})]
         if twin != "gone" and (twin, n) != ("new", 10):
             servers.append(server("a", 1, delays=worked(n, 0.5 if twin == "slow" else 0.05)))
         found = moment(n, servers, {})
-        found.spent.mute = {"a/1": n * (twin == "mute")}
+        found.status.spent.mute = {"a/1": n * (twin == "mute")}
         return found
 
     assert [each.detail.partition(".")[0] for each in judged(at)[1]] == [said] * bool(said)

@@ -3,11 +3,13 @@
 import asyncio
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
+from enbanc.coordinator.reporting import Reporter
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.node import serving
@@ -18,13 +20,12 @@ from enbanc.gateway.status.report import report
 from enbanc.gateway.status.servers import missed_nodes
 from enbanc.store.tables.queue import Open
 from enbanc.tuning import Tuning
-from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status
-from enbanc.wire.feeds import Feeds
+from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status, View
 from enbanc.wire.frames import PREAMBLE, VERSION
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import Role
 from tests.gateway.rig import Client, Rig, issue_certificate, until
-from tests.wire.test_feeds import Feed
+from tests.wire.test_feeds import feeds_of
 
 ROSTER = Roster((Member("a", 1, "m"), Member("b", 3, "m")), Vocabulary("t", 10, 2, ()), 100)
 NOW = 1e9
@@ -43,25 +44,27 @@ def server(firm: str, number: int = 0, **changes: Any) -> ServerStatus:
     return ServerStatus(firm=firm, server=number, **quiet | changes)
 
 
-def status(*servers: ServerStatus, name: str = "c0", silent: str = "", **counters: int) -> Status:
-    lacking = {ROSTER.id: list(silent)}
-    return Status(name, 5, lacking, lacking, {}, list(servers), counters, rosters={ROSTER.id: 5})
+def status(
+    *servers: ServerStatus, name: str = "c0", silent: str = "", cell: int = 0, **counters: int
+) -> View:
+    lacking, reporter = {ROSTER.id: list(silent)}, Reporter()
+    reporter.look([Mock(status=Mock(return_value=each)) for each in servers], 0)
+    told = Status(name, 5, lacking, lacking, {}, counters, rosters={ROSTER.id: 5}, cell=cell)
+    return View(replace(told, firms=reporter.totals()), servers)
 
 
-def after(*moments: list[Status]) -> Report:
+def after(*moments: list[View]) -> Report:
     readings = Readings(10, 5)
-    for statuses in moments:
+    for views in moments:
+        statuses = [view.status for view in views]
         gauges = Gauges.of(statuses, Gate(GatewayConfig(store="none"), Tuning()))
-        readings.take(statuses, gauges, NOW, 5)
-    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
-    feeds.live = {Feed(): each for each in moments[-1]}
-    feeds.review()
-    silent = feeds.silent.get(ROSTER.id, [])
-    return report(ROSTER, moments[-1], set(), list(readings.intervals), gauges, NOW, silent)
+        readings.take(statuses, gauges, NOW, 5, {})
+    silences = feeds_of(*moments[-1]).silences
+    return report(ROSTER, moments[-1], set(), list(readings.intervals), gauges, NOW, silences)
 
 
 def test_figures_come_from_the_growth_of_totals() -> None:
-    def moment(n: int) -> list[Status]:
+    def moment(n: int) -> list[View]:
         a = server("a", bytes_in=9000 * n, answers=10 * n, waited_s=0.5 * n, stalls=n)
         totals = {"committed": 30 * n, "drafted": 20 * n, "accepted": 15 * n, "dropped_ppm": 600_000 * n}
         return [status(a, server("b"), name=name, **totals) for name in ("c0", "c1")]
@@ -114,7 +117,7 @@ def test_lesser_faults_are_named_too() -> None:
 
 def test_a_coordinator_that_asks_a_hung_firm_nothing_is_not_said_to_get_answers() -> None:
     idle = status(server("a"), server("b"), name="c1")
-    idle.sessions, idle.rosters = 0, {}
+    idle.status.sessions, idle.status.rosters = 0, {}
     found = after([status(server("a"), server("b", state="silent"), silent="b"), idle])
     assert found.problems == ["No answer from b. Sessions are paused, and new ones are refused."]
 
@@ -129,7 +132,7 @@ def test_a_firm_that_waits_for_a_seat_is_no_problem() -> None:
 )
 def test_a_firm_that_only_an_earlier_roster_lacks_refuses_nobody(missed: str, states: list[str]) -> None:
     now = status(server("a"), server("b"))
-    now.silent["old"], now.rosters = [missed], {"old": 2, ROSTER.id: 3}
+    now.status.silent["old"], now.status.rosters = [missed], {"old": 2, ROSTER.id: 3}
     found = after([now])
     assert ([firm.state for firm in found.firms], found.recent.paused) == (states, 2)
     assert found.problems == [
@@ -160,10 +163,12 @@ def test_no_coordinator_is_a_problem() -> None:
 
 
 async def test_with_no_coordinator_no_gateway_is_taken_for_gone(rig: Rig) -> None:
-    heard = replace(status(), gateways=["g0", "g1"])
-    await missed_nodes(rig.store, [heard], "g0")
-    assert "g1" in [x.name for x in await missed_nodes(rig.store, [replace(heard, gateways=["g0"])], "g0")]
-    assert {x.name for x in await missed_nodes(rig.store, [], "g0")} & {"c0", "g1"} == {"c0"}
+    async def missed(*statuses: Status) -> set[str]:
+        return {each.name for each in (await missed_nodes(rig.store, statuses, "g0"))[1]}
+
+    await missed(heard := replace(status().status, gateways=["g0", "g1"]))
+    assert "g1" in await missed(replace(heard, gateways=["g0"]))
+    assert await missed() & {"c0", "g1"} == {"c0"}
 
 
 def test_with_no_coordinator_the_open_sessions_are_those_in_the_store() -> None:
@@ -213,6 +218,8 @@ async def test_a_coordinator_that_is_no_longer_heard_is_named_until_it_is_forgot
     rig.puppet.crash()
     await until(named)
     assert {firm["state"] for firm in (await rig.admin.get("/v1/admin/status"))["firms"]} == {"unknown"}
+    [row] = (await rig.admin.get("/v1/admin/status"))["coordinators"]
+    assert (row["name"], row["state"]) == ("puppet", "unheard")
     await rig.admin.call("DELETE", "/v1/admin/servers/puppet/0")
     assert not await named()
 

@@ -153,7 +153,7 @@ async def test_a_session_that_waits_for_a_reason_of_its_own_names_absent_firms_t
     async with rig.user.stream(session) as stream:
         for silent in [], ["firm-00"]:
             lacking = {rig.puppet.roster.id: silent}
-            rig.puppet.broadcast(Status(rig.puppet.name, 1, lacking, lacking, {session: ["firm-01"]}, [], {}))
+            rig.puppet.broadcast(Status(rig.puppet.name, 1, lacking, lacking, {session: ["firm-01"]}, {}))
             assert await stream.next() == Sent("paused", {"waiting_for": [*silent, "firm-01"]})
 
 

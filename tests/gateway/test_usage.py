@@ -12,23 +12,26 @@ from enbanc.cli.main import build
 from enbanc.domain.usage import Totals
 from enbanc.gateway.usage.recording import UsageRecorder
 from enbanc.store import Unavailable
-from enbanc.wire.feed import ServerStatus, Status
+from enbanc.wire.feed import ServerStatus, Status, View
+from enbanc.wire.feeds import Feeds
 from tests.gateway.rig import Rig
+from tests.wire.test_feeds import feeds_of
 
 DAY = date(2027, 1, 8)
 
 
-def statuses(
-    *servers: str, absent: tuple[str, ...] = (), sessions: int = 1, **paused: list[str]
-) -> list[Status]:
-    """Of two coordinators that see the same. A server is given as `FIRM NUMBER STATE`."""
+def hearing(*servers: str, absent: tuple[str, ...] = (), sessions: int = 1, **paused: list[str]) -> Feeds:
+    """Two coordinators that see the same. A server is given as `FIRM NUMBER STATE`."""
     seen = [
         ServerStatus(firm, int(n), state, "", [], 0, 0, 0, 0) for firm, n, state in map(str.split, servers)
     ]
     lacking = {"r": [*absent]}
-    return [
-        Status(name, sessions, lacking, lacking, paused, seen, {}, rosters={"r": sessions}) for name in "xy"
+    statuses = [
+        Status(name, sessions, lacking, lacking, paused, {}, rosters={"r": sessions}) for name in "xy"
     ]
+    feeds = feeds_of(*(View(status, seen) for status in statuses if servers))
+    feeds.silences.everywhere["drained"] = ["a"]
+    return feeds
 
 
 async def totals(rig: Rig) -> dict[str, Totals]:
@@ -37,13 +40,13 @@ async def totals(rig: Rig) -> dict[str, Totals]:
 
 async def test_a_firm_is_blamed_only_while_sessions_wait_for_it(rig: Rig) -> None:
     await (recorder := UsageRecorder(rig.store.usage)).save(DAY)
-    twins, silent = ("a 0 serving", "a 1 serving"), {"r": ["b"], "drained": ["a"]}
-    recorder.observe(statuses(*twins, "b 0 serving", "stranger 0 refused"), {}, 1)
-    recorder.observe(statuses(*twins, "b 0 silent", absent=("b",)), silent, 2)
-    recorder.observe(statuses(*twins, absent=("b",)), silent, 4)
-    recorder.observe(statuses(*twins, absent=("b",), sessions=0), silent, 8)
-    recorder.observe(statuses("a 0 serving", "a 1 silent", "b 0 serving", one=["b"]), {}, 16)
-    recorder.observe([], silent, 32)
+    twins = "a 0 serving", "a 1 serving"
+    recorder.observe(hearing(*twins, "b 0 serving", "stranger 0 refused"), 1)
+    recorder.observe(hearing(*twins, "b 0 silent", absent=("b",)), 2)
+    recorder.observe(hearing(*twins, absent=("b",)), 4)
+    recorder.observe(hearing(*twins, absent=("b",), sessions=0), 8)
+    recorder.observe(hearing("a 0 serving", "a 1 silent", "b 0 serving", one=["b"]), 16)
+    recorder.observe(hearing(), 32)
     await recorder.save(DAY)
     assert await totals(rig) == {
         "a": Totals(observed_s=31, up_s=31, server_s=46),
@@ -57,7 +60,7 @@ async def test_three_gateways_count_a_second_once_and_outlast_each_other(rig: Ri
     for lost in range(3):
         for _ in range(10):
             for recorder in recorders[lost:]:
-                recorder.observe(statuses("a 0 serving"), {}, 1)
+                recorder.observe(hearing("a 0 serving"), 1)
                 await recorder.save(DAY)
     assert (await totals(rig))["a"].up_s == 30
 
@@ -73,7 +76,7 @@ async def test_a_write_of_unknown_outcome_counts_once(
 
     add = rig.store.usage.add
     await (recorder := UsageRecorder(rig.store.usage)).save(DAY)
-    recorder.observe(statuses("a 0 serving"), {}, 1)
+    recorder.observe(hearing("a 0 serving"), 1)
     with monkeypatch.context() as patch, pytest.raises(Unavailable):
         patch.setattr(rig.store.usage, "add", fail)
         await recorder.save(DAY)

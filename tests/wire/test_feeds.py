@@ -1,7 +1,7 @@
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from enbanc.wire.feed import Status
+from enbanc.wire.feed import ServerName, ServerStatus, Status, View
 from enbanc.wire.feeds import Feeds
 
 
@@ -9,12 +9,22 @@ from enbanc.wire.feeds import Feeds
 class Feed:
     quiet_s: float = 0.0
     chosen: int = 0
+    servers: dict[ServerName, ServerStatus] = field(default_factory=dict)
+
+
+def feeds_of(*views: View) -> Feeds:
+    feeds = Feeds(lambda _: None, lambda: None, lambda: None)
+    for status, servers, _ in views:
+        feeds.live[feed := Feed(servers={(each.firm, each.server): each for each in servers})] = status
+        feeds.note_servers(feed.servers)
+    feeds.review()
+    return feeds
 
 
 def shares(**lags: float) -> Counter[str | None]:
     feeds = Feeds(lambda _: None, lambda: None, lambda: None)
     for name, lag_s in lags.items():
-        feeds.live[Feed()] = Status(name, 0, {"roster": []}, {}, {}, [], {}, lag_s=lag_s)
+        feeds.live[Feed()] = Status(name, 0, {"roster": []}, {}, {}, {}, lag_s=lag_s)
     return Counter(feeds.choose("roster") for _ in range(90))
 
 
@@ -26,7 +36,7 @@ def test_new_sessions_go_evenly_to_coordinators_that_lag_alike_and_avoid_one_tha
 def hearing(feeds: Feeds, *views: tuple[dict[str, int], list[str], list[str]]) -> list[str]:
     """Each coordinator has sessions by roster, and firms that are absent and silent for the old roster."""
     feeds.live = {
-        Feed(): Status("", sum(held.values()), {"old": absent}, {"old": silent}, {}, [], {}, rosters=held)
+        Feed(): Status("", sum(held.values()), {"old": absent}, {"old": silent}, {}, {}, rosters=held)
         for held, absent, silent in views
     }
     feeds.review()

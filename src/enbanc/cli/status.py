@@ -3,6 +3,7 @@
 import functools
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Annotated
 from urllib.parse import quote
@@ -23,7 +24,9 @@ app = typer.Typer()
 _SEATING_S, _RESUMING_S = 10.0, 2.0
 """How long the coordinators get to seat a server that is trusted again, and then to resume their work."""
 _BARS = "▁▂▃▄▅▆▇█"
-_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "unseated": "dim", "unknown": "dim"}
+_COLOURS = {"serving": "green", "degraded": "yellow", "silent": "red", "paused": "red"}
+_FEW = 12
+"""Of more coordinators than this, only those that do not serve are listed. Servers are then only counted."""
 _FIGURES = {
     "sessions": ("Open sessions", "{:,}"),
     "paused": ("Paused", "{:,}"),
@@ -116,7 +119,7 @@ def _show(report: Report) -> None:
         console.print("No one firm sets the pace.")
     for slow in report.slow:
         console.print(slow.detail, style="yellow", soft_wrap=True)
-    for table in (_figures(report), _firms(report), _releases(report), _coordinators(report)):
+    for table in (_figures(report), _firms(report), _cells(report), _releases(report), _coordinators(report)):
         if table.rows:
             console.print()
             console.print(table)
@@ -136,13 +139,24 @@ def _firms(report: Report) -> Table:
     for firm in report.firms:
         table.add_row(
             firm.name,
-            Text(firm.state, _COLOURS[firm.state]),
+            Text(firm.state, _COLOURS.get(firm.state, "dim")),
             _figure(firm.share, "{:.1%}"),
             f"{sum(server.state == 'serving' for server in firm.servers)}/{len(firm.servers)}",
             _figure(firm.latency_ms, "{:,.0f} ms"),
             str(firm.stalls),
             f"{firm.bytes_per_s / 1000:,.1f}",
             _sparkline(firm.latency_history[-16:]),
+        )
+    return table
+
+
+def _cells(report: Report) -> Table:
+    numbers = (Column(name, justify="right") for name in ("Coordinators", "Servers", "Sessions"))
+    table = Table("Cell", "State", *numbers, "Waits for", box=None, pad_edge=False)
+    for cell in report.cells if len(report.cells) > 1 else ():
+        counts = (f"{count:,}" for count in (cell.coordinators, cell.servers, cell.sessions))
+        table.add_row(
+            str(cell.number), Text(cell.state, _COLOURS[cell.state]), *counts, " ".join(cell.waits_for)
         )
     return table
 
@@ -154,14 +168,20 @@ def _releases(report: Report) -> Table:
             alike.setdefault(server.release, []).append(f"{firm.name}/{server.number}")
     table = Table("Release", "Servers", box=None, pad_edge=False)
     for release, names in sorted(alike.items()):
+        if len(names) > _FEW:
+            counts = Counter(name.rpartition("/")[0] for name in names)
+            names = [f"{firm} ({count})" for firm, count in counts.items()]
         table.add_row(release, " ".join(names) if len(alike) > 1 else "all")
     return table
 
 
 def _coordinators(report: Report) -> Table:
-    table = Table("Coordinator", "State", Column("Sessions", justify="right"), box=None, pad_edge=False)
-    for coordinator in report.coordinators:
-        table.add_row(coordinator.name, coordinator.state, f"{coordinator.sessions:,}")
+    numbers = (Column(name, justify="right") for name in ("Sessions", "Cell"))
+    table = Table("Coordinator", "State", *numbers, box=None, pad_edge=False)
+    are_many = len(report.coordinators) > _FEW and len(report.cells) > 1
+    for each in report.coordinators:
+        if each.state != "serving" or not are_many:
+            table.add_row(each.name, each.state, f"{each.sessions:,}", _figure(each.cell, "{}"))
     return table
 
 

@@ -21,7 +21,7 @@ class Audience:
     def __init__(
         self,
         credentials: Credentials,
-        on_join: Callable[[], None],
+        on_join: Callable[["Follower"], None],
         on_request: Callable[["Follower", ToCoordinator], None],
     ) -> None:
         self.guard = Guard(credentials, (Role.GATEWAY,), passes_on_revocations=True)
@@ -46,8 +46,8 @@ class Audience:
         now = time.monotonic()
         return sorted(name for name, until in (each.stranded for each in self.followers) if now < until)
 
-    def tell(self, message: ToGateway) -> None:
-        frames = encode(message)
+    def tell(self, *messages: ToGateway) -> None:
+        frames = b"".join(map(encode, messages))
         for follower in self.followers:
             follower.write(frames)
 
@@ -64,7 +64,7 @@ class Follower(Channel[ToCoordinator]):
 
     def on_open(self) -> None:
         self._audience.followers.add(self)
-        self._audience.on_join()
+        self._audience.on_join(self)
 
     def on_message(self, message: ToCoordinator) -> None:
         if isinstance(message, Stranded):

@@ -19,7 +19,6 @@ from enbanc.coordinator.audit.evaluations import Evaluations
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms import vetting
-from enbanc.coordinator.firms.bulletin import Bulletin
 from enbanc.coordinator.firms.door import Door
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.panel import servers_well_at
@@ -28,6 +27,7 @@ from enbanc.coordinator.intake import Intake
 from enbanc.coordinator.ownership import Membership
 from enbanc.coordinator.prefix_cache.caching import Caching
 from enbanc.coordinator.repeating import repeat
+from enbanc.coordinator.reporting import Reporter
 from enbanc.coordinator.sessions import OwnedSessions
 from enbanc.coordinator.timing import keeper
 from enbanc.memory import return_freed_memory
@@ -37,7 +37,18 @@ from enbanc.store.integrity import checking
 from enbanc.wire import address
 from enbanc.wire.channel import Channel
 from enbanc.wire.evaluation import Passage, PassageLoss
-from enbanc.wire.feed import Audit, AuditResult, Cancel, Commits, Gone, Nudge, Spenders, Status, ToCoordinator
+from enbanc.wire.feed import (
+    Audit,
+    AuditResult,
+    Cancel,
+    Commits,
+    Gone,
+    Nudge,
+    Spenders,
+    Status,
+    Survey,
+    ToCoordinator,
+)
 from enbanc.wire.identity.credentials import Credentials
 
 _TICK_S = 0.25
@@ -65,14 +76,14 @@ class Coordinator:
         self._drafters, self._second_drafters = drafters, second_drafters
         self._work = asyncio.Event()
         self._unsaved = asyncio.Event()
-        self._changed, self._bulletin = False, Bulletin()
+        self._changed, self._reporter = False, Reporter()
         self._alarm: asyncio.TimerHandle | None = None
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[None]] = set()
         self._sessions = sessions = OwnedSessions()
         self._trust = Trust(store, credentials)
         self._links = links = Links(self._trust, config.link_timeout_s, self._work.set, self._change)
-        self._audience = Audience(credentials, self._change, self._request)
+        self._audience = Audience(credentials, self._greet, self._request)
         self._vetting = vetting.Vetting(store, links)
         links.on_distrust = sessions.distrust
         self._audits = Audits(store, links, self._work.set)
@@ -166,7 +177,10 @@ class Coordinator:
                 self._unsaved.set()
             if self._changed:
                 self._changed = False
-                self._audience.tell(self._status())
+                if news := self._reporter.look(self._links.servers.values(), time.monotonic()):
+                    self._audience.tell(news, self._status())
+                else:
+                    self._audience.tell(self._status())
 
     def _step(self) -> None:
         wake_at, audited = [], self._audits.replays
@@ -223,13 +237,13 @@ class Coordinator:
     async def _ticks(self) -> NoReturn:
         while True:
             await asyncio.sleep(_TICK_S)
-            self._tell_status()
+            self._change()
+
+    def _greet(self, gateway: Follower) -> None:
+        gateway.send(self._reporter.everything())
+        self._change()
 
     def _change(self) -> None:
-        self._bulletin.forget()
-        self._tell_status()
-
-    def _tell_status(self) -> None:
         self._changed = True
         self._work.set()
 
@@ -246,6 +260,8 @@ class Coordinator:
             case Spenders():
                 for panel in self._links.panels.values():
                     panel.engine.fairness.overhear(message, time.monotonic())
+            case Survey():
+                gateway.send(self._reporter.figures())
             case Audit(session):
                 self._start(self._audit(gateway, session))
             case Passage():
@@ -292,8 +308,7 @@ class Coordinator:
             standing=sum((panel.standing() for panel in panels.values()), Counter[str]()),
             spending=spending,
             spans={roster: panel.engine.span for roster, panel in panels.items()},
-            partial=self._bulletin.is_partial,
-            servers=self._bulletin.news(self._links.servers.values(), now),
+            firms=self._reporter.totals(),
             counters=dict(counters),
             rosters=self._sessions.witnesses(silent),
             spent=self._timekeeper.spent,

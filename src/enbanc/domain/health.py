@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 FirmState = Literal["serving", "degraded", "silent", "unseated", "unknown"]
-"""A degraded firm answers, but has a server that does not. A silent one pauses sessions.
+"""A degraded firm answers, but has a server or a cell in which it does not. A silent one pauses all sessions.
 An unseated one is connected, but no session can use it."""
 Limit = Literal["compute", "link", "distance", "space", "stalls"]
 ConcernKind = Literal["damage", "store", "node", "firm", "server", "sessions", "certificate", "other"]
@@ -39,6 +39,8 @@ class Server(msgspec.Struct, frozen=True, kw_only=True):
     detail: str
     coordinators: int
     """How many coordinators it is serving."""
+    cells: list[int] = []
+    """Those that it is connected to."""
     release: str = ""
     """Of enbanc. Empty while it is not connected."""
 
@@ -50,6 +52,7 @@ class Firm(msgspec.Struct, frozen=True, kw_only=True):
     state: FirmState
     servers: list[Server]
     latency_ms: float | None
+    """The mean wait for an answer, or the length of a silence that paused sessions if that is more."""
     stalls: int
     bytes_per_s: float
     expires_at: float | None
@@ -59,8 +62,24 @@ class Firm(msgspec.Struct, frozen=True, kw_only=True):
 
 class Coordinator(msgspec.Struct, frozen=True, kw_only=True):
     name: str
-    state: Literal["serving", "draining", "unfit"]
+    state: Literal["serving", "draining", "unfit", "unheard"]
     sessions: int
+    cell: int | None = None
+    """None if it is not heard."""
+
+
+class Cell(msgspec.Struct, frozen=True, kw_only=True):
+    """Some coordinators, and the servers of each firm that work for them."""
+
+    number: int
+    state: Literal["serving", "degraded", "paused"]
+    """A degraded cell writes, but one of its coordinators or servers does not."""
+    coordinators: int
+    servers: int
+    """Those that serve it."""
+    sessions: int
+    waits_for: list[str]
+    """The firms of the current roster that are silent here."""
 
 
 class Pace(msgspec.Struct, frozen=True, kw_only=True):
@@ -106,4 +125,5 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     recent: Point
     history: list[Point]
     firms: list[Firm]
+    cells: list[Cell] = []
     coordinators: list[Coordinator]

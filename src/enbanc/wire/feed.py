@@ -1,8 +1,8 @@
 """What coordinators and gateways tell each other. It only saves time: the store is the truth."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
-from typing import Literal
+from collections.abc import Collection, Iterable, Mapping
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -18,9 +18,13 @@ SILENCE_S = 2.0
 """How long a firm may be silent before sessions count as paused."""
 STANDING_S = 5.0
 """A session stands once its next token has been owed for this long."""
+RECENT_S = 5.0
+"""The status judges what is slow by at least this much of the past."""
 MAX_REQUEST = 1 << 20
 """The bytes in one message to a coordinator. A token takes up to five."""
 _MOST_SPENDERS = 8
+ServerName = tuple[str, int]
+"""A firm and a number."""
 ServerState = Literal["serving", "silent", "refused"]
 Verdict = Literal["verified", "altered", "model_not_served", "firm_absent", "refused", "unavailable"]
 
@@ -112,6 +116,42 @@ class ServerStatus(msgspec.Struct, gc=False):
     twin_faults: dict[int, LinkFault] = {}
 
 
+FIGURES = frozenset(
+    {"bytes_in", "passes", "scored", "read", "read_apart", "token_s", "answers", "waited_s", "stalls"}
+    | {"cache", "delays", "taken", "alarms", "false_alarms", "rests", "twin_faults"}
+)
+"""The fields of a `ServerStatus` whose changes are no news. A gateway asks for them with a `Survey`."""
+
+
+class ServerNews(msgspec.Struct, tag=21):
+    """All of a coordinator's servers when a gateway connects, and from then on only what has changed."""
+
+    changed: list[ServerStatus] = []
+    gone: list[ServerName] = []
+    """These go first, since a server that has connected again is in both."""
+    read: list[tuple[str, int, int, int, float]] = []
+    """For admission: a server's firm and number, and then its `read`, `read_apart` and `token_s`."""
+
+
+class Survey(msgspec.Struct, tag=22):
+    """Somebody has asked this gateway for the status or the metrics, so send `ServerFigures`."""
+
+
+class ServerFigures(msgspec.Struct, tag=23):
+    servers: list[ServerStatus]
+    earlier: list[ServerStatus]
+    """The same, about RECENT_S ago."""
+
+
+class FirmTotals(NamedTuple):
+    """Fields of `ServerStatus`, summed over all the links that a coordinator has ever had to a firm."""
+
+    bytes_in: int = 0
+    answers: int = 0
+    waited_ms: int = 0
+    stalls: int = 0
+
+
 class Queued(msgspec.Struct, array_like=True, order=True, gc=False):
     """A session whose text the firms have yet to read. These sort into the order of the queue."""
 
@@ -134,7 +174,6 @@ class Status(msgspec.Struct, tag=2):
     """For each roster served, the firms absent for SILENCE_S. Its sessions here are paused."""
     paused: dict[str, list[str]]
     """Sessions paused for a reason of their own, and the firms that each waits for."""
-    servers: list[ServerStatus]
     counters: dict[str, int]
     """Monotonic since the coordinator started."""
     draining: bool = False
@@ -165,8 +204,25 @@ class Status(msgspec.Struct, tag=2):
     """The sessions whose long prompts the firms are reading. They are not in `queue`."""
     standing: dict[str, int] = {}
     """For each firm, how many sessions stand for want of its answer."""
-    partial: bool = False
-    """Whether `servers` leaves out some, and all offers. `Feeds` fills those in as they were last told."""
+    cell: int = 0
+    """It says nothing about the servers of other cells."""
+    firms: dict[str, FirmTotals] = {}
+
+
+class View(NamedTuple):
+    """All that a gateway has from one coordinator."""
+
+    status: Status
+    servers: Collection[ServerStatus] = ()
+    earlier: Collection[ServerStatus] | None = None
+    """As in `ServerFigures`. None if it has not just answered a survey, so that its figures are old."""
+
+
+def by_cell(views: Iterable[View]) -> dict[int, list[View]]:
+    cells: dict[int, list[View]] = {}
+    for view in views:
+        cells.setdefault(view.status.cell, []).append(view)
+    return cells
 
 
 class Nudge(msgspec.Struct, tag=3):
@@ -244,5 +300,5 @@ class Spenders(msgspec.Struct, tag=9):
         return cls(len(spent), shares, total)
 
 
-ToGateway = Commits | Status | AuditResult | Revocations | PassageLoss
-ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Beat | Spenders | Passage
+ToGateway = Commits | Status | ServerNews | ServerFigures | AuditResult | Revocations | PassageLoss
+ToCoordinator = Nudge | Cancel | Audit | Gone | Stranded | Beat | Spenders | Survey | Passage

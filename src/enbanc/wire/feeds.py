@@ -2,8 +2,10 @@
 
 import asyncio
 import itertools
+import math
 import random
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 import msgspec
@@ -21,18 +23,29 @@ from enbanc.wire.feed import (
     Gone,
     Nudge,
     SavedTokens,
+    ServerFigures,
+    ServerName,
+    ServerNews,
     ServerStatus,
     Spenders,
     Status,
+    Survey,
     ToGateway,
+    View,
 )
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Revocations
+from enbanc.wire.silences import Silences
 from enbanc.wire.spans import Affinity, Bid, Span, choose
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
 _DOUBT_S = 0.75
+_SURVEY_S = 0.4
+"""How long a report waits for a coordinator's figures."""
+_FRESH_S = 0.25
+"""Figures so recent are used again, so that no client can keep the coordinators busy with surveys."""
+_BEST_FIRST = "serving", "silent", "refused"
 
 
 class Feeds:
@@ -54,10 +67,15 @@ class Feeds:
         self.on_status = on_status
         self.on_gap = on_gap
         self.live: dict[_Feed, Status] = {}
-        self.silent: dict[str, list[str]] = {}
-        """For each roster whose sessions all wait, the firms that they wait for."""
-        self.serving: dict[tuple[str, int], ServerStatus] = {}
-        """The latest word of each server that serves some coordinator."""
+        self.silences = Silences()
+        self.paused: dict[str, list[str]] = {}
+        """Every coordinator's `paused`. It is replaced, and never changed."""
+        self.servers: dict[ServerName, ServerStatus] = {}
+        """Each connected server, as the coordinator with the best view sees it. Its `FIGURES` may be old."""
+        self.revision = 0
+        """Counts the changes to what any coordinator says of a server."""
+        self._named: dict[str | None, Status] = {}
+        """By coordinator, as of the last review."""
         self.names: dict[str, str] = {}
         """Who was last heard at each address."""
         self.other_versions = OtherVersions()
@@ -85,54 +103,59 @@ class Feeds:
         """The last word of every connected coordinator."""
         return list(self.live.values())
 
+    @property
+    def views(self) -> list[View]:
+        return [View(status, feed.servers.values()) for feed, status in self.live.items()]
+
+    def links(self) -> Iterator[ServerStatus]:
+        """Each server, once for each coordinator that it is connected to."""
+        return itertools.chain.from_iterable(feed.servers.values() for feed in self.live)
+
+    async def survey(self) -> list[View]:
+        """As `views`, with the servers' present figures. It does not wait long for a coordinator."""
+        since = time.monotonic() - _FRESH_S
+        asked = [feed.ask() for feed in self.live if feed.surveyed_at < since and feed.quiet_s <= _DOUBT_S]
+        if asked:
+            await asyncio.wait(asked, timeout=_SURVEY_S)
+        return [
+            View(status, list(feed.servers.values()), feed.earlier if feed.surveyed_at >= since else None)
+            for feed, status in self.live.items()
+        ]
+
     def absent(self, roster: str) -> list[str] | None:
         """Why a session could not start now: [] if it could, None if no coordinator serves the roster.
 
         A firm that heartbeats and answers nothing seems well to an idle coordinator.
         """
         known = [status.absent[roster] for status in self.live.values() if roster in status.absent]
-        return (min(known, key=len) or self.silent.get(roster, [])) if known else None
+        return (min(known, key=len) or self.silences.everywhere.get(roster, [])) if known else None
 
     def waiting_for(self, session: str, roster: str, owner: str | None = None) -> list[str]:
         """The firms that an open session is paused for. Where coordinators differ, its `owner` decides."""
-        own = {firm for status in self.live.values() for firm in status.paused.get(session, ())}
-        silent = self.silent.get(roster, [])
-        for status in self.live.values():
-            if status.coordinator == owner:
-                silent = [firm for firm in silent if firm in status.absent.get(roster, ())] or silent
-        return sorted(own.union(silent)) if own else silent
+        status = self._named.get(owner)
+        silent = self.silences.at(status, roster) if status else self.silences.everywhere.get(roster, [])
+        if silent and status:
+            silent = [firm for firm in silent if firm in status.absent.get(roster, ())] or silent
+        own = self.paused.get(session)
+        return sorted({*own, *silent}) if own else silent
 
-    def note_servers(self, told: Iterable[ServerStatus], gone: Iterable[tuple[str, int]]) -> None:
-        """One coordinator has told of some, and has lost others."""
-        doubtful = set(gone)
-        for server in told:
-            if server.state == "serving":
-                self.serving[server.firm, server.server] = server
+    def note_servers(self, names: Iterable[ServerName]) -> None:
+        """What some coordinator says of these has changed."""
+        self.revision += 1
+        for name in names:
+            if seen := [feed.servers[name] for feed in self.live if name in feed.servers]:
+                self.servers[name] = min(seen, key=lambda server: _BEST_FIRST.index(server.state))
             else:
-                doubtful.add((server.firm, server.server))
-        for name in doubtful:
-            if not any(name in feed.servers and feed.servers[name].state == "serving" for feed in self.live):
-                self.serving.pop(name, None)
+                self.servers.pop(name, None)
 
     def review(self) -> None:
-        """Take in a status or a lost connection.
-
-        A firm stays silent until a coordinator has it: one that has just started has waited for nobody yet.
-        Sessions leave a coordinator that alone lacks a firm, and one with none of a roster asks it nothing.
-        An unfit one may report sessions that it has lost, so it never outweighs an idle one that is fit.
-        """
+        """Take in a change to `_bearing`, or a lost connection."""
         statuses = self.statuses
-        for roster in {roster for status in statuses for roster in status.silent}:
-            known = [status for status in statuses if roster in status.silent]
-            busy = [status for status in known if roster in status.rosters] or known
-            if not any(status.fit for status in busy):
-                busy = [status for status in known if status.fit or roster in status.rosters] or known
-            missed = set(self.silent.get(roster, ())).union(*(status.silent[roster] for status in known))
-            lacked = [[*status.absent.get(roster, ()), *status.silent[roster]] for status in busy]
-            views = {frozenset(missed.intersection(firms)) for firms in lacked}
-            least = {firm for view in views if not any(other < view for other in views) for firm in view}
-            self.silent[roster] = [firm for firm in dict.fromkeys(itertools.chain(*lacked)) if firm in least]
-        self.on_status()
+        self.silences.review(self.views, time.monotonic())
+        self._named = {status.coordinator: status for status in statuses}
+        self.paused = {}
+        for session, firms in (each for status in statuses for each in status.paused.items()):
+            self.paused[session] = [*self.paused.get(session, ()), *firms]
 
     def place(self, session: str, *, begun: bool = False) -> int | None:
         """Counted from 1 over all coordinators, or None if the session is in no queue.
@@ -215,11 +238,20 @@ class _Feed(Channel[ToGateway]):
         guard = Guard(feeds.credentials, (Role.COORDINATOR,)) if feeds.credentials else None
         super().__init__(_INBOX, guard, timeout_s=2.0, max_message=1 << 26, max_queue=1 << 26)
         self.chosen = 0
-        self.servers: dict[tuple[str, int], ServerStatus] = {}
+        self.servers: dict[ServerName, ServerStatus] = {}
+        self.earlier: list[ServerStatus] = []
+        self.surveyed_at = -math.inf
+        self._answer: asyncio.Future[None] | None = None
         self.audits: dict[str, asyncio.Future[AuditResult]] = {}
         self.losses: dict[int, asyncio.Future[PassageLoss]] = {}
         self._feeds = feeds
         self._address = address
+
+    def ask(self) -> asyncio.Future[None]:
+        if self._answer is None:
+            self._answer = asyncio.get_running_loop().create_future()
+            self.send(Survey())
+        return self._answer
 
     def on_nobody(self) -> None:
         if name := self._feeds.names.pop(self._address, None):
@@ -232,13 +264,24 @@ class _Feed(Channel[ToGateway]):
             case Commits(commits):
                 feeds.on_commits(commits)
             case Status():
-                new = self not in feeds.live
+                before = feeds.live.get(self)
                 feeds.live[self], self.chosen = message, 0
                 feeds.names[self._address] = message.coordinator
-                self._complete(message)
-                feeds.review()
-                if new:
+                if before is None:
+                    feeds.note_servers(self.servers)
+                if before is None or _bearing(before) != _bearing(message):
+                    feeds.review()
+                feeds.on_status()
+                if before is None:
                     feeds.on_gap()
+            case ServerNews():
+                self._hear(message)
+            case ServerFigures(servers, earlier):
+                self.servers = {(each.firm, each.server): each for each in servers}
+                self.earlier, self.surveyed_at = earlier, time.monotonic()
+                if answer := self._answer:
+                    self._answer = None
+                    answer.set_result(None)
             case AuditResult(session) if session in self.audits:
                 self.audits.pop(session).set_result(message)
             case PassageLoss(number) if number in self.losses:
@@ -253,14 +296,27 @@ class _Feed(Channel[ToGateway]):
         for number, loss in self.losses.items():
             loss.set_result(PassageLoss(number, refusal="firm_unavailable"))
         if self._feeds.live.pop(self, None):
-            self._feeds.note_servers((), self.servers)
+            self._feeds.note_servers(self.servers)
             self._feeds.review()
+            self._feeds.on_status()
             self._feeds.on_gap()
 
-    def _complete(self, status: Status) -> None:
-        before, told = self.servers, {(each.firm, each.server): each for each in status.servers}
-        for name in told.keys() & before.keys() if status.partial else ():
-            told[name].offers = before[name].offers
-        self.servers = before | told if status.partial else told
-        self._feeds.note_servers(status.servers, () if status.partial else before.keys() - told.keys())
-        status.servers = list(self.servers.values())
+    def _hear(self, news: ServerNews) -> None:
+        feeds, changed = self._feeds, {(each.firm, each.server): each for each in news.changed}
+        for name in news.gone:
+            self.servers.pop(name, None)
+        self.servers |= changed
+        if changed or news.gone:
+            feeds.note_servers([*news.gone, *changed])
+            if feeds.silences.in_cells:  # An idle cell's verdict depends on which servers it has.
+                feeds.review()
+        for firm, number, read, read_apart, token_s in news.read:
+            for known in self.servers, feeds.servers:
+                if server := known.get((firm, number)):
+                    server.read, server.read_apart, server.token_s = read, read_apart, token_s
+
+
+def _bearing(status: Status) -> tuple[object, ...]:
+    """All of a status that bears on which sessions are paused. It seldom changes."""
+    held = {roster: count > 0 for roster, count in status.rosters.items()}
+    return status.absent, status.silent, status.paused, status.fit, status.cell, held

@@ -17,8 +17,8 @@ NOW = 1_800_000_000
 async def test_a_short_pause_of_nearly_an_hour_ago_can_be_read_off(page: Page, rig: Rig) -> None:
     readings = Readings(routes._KEEP, routes._SPAN_S)
     for ago_s in range(7200, -5, -5):
-        status = Status("east", 9, {}, {}, {}, [], {"committed": 250 * (7200 - ago_s)})
-        readings.take([status], Gauges(sessions=9, paused=7 * (ago_s == 3250)), NOW - ago_s, 5)
+        status = Status("east", 9, {}, {}, {}, {"committed": 250 * (7200 - ago_s)})
+        readings.take([status], Gauges(sessions=9, paused=7 * (ago_s == 3250)), NOW - ago_s, 5, {})
     history = msgspec.to_builtins([interval.point() for interval in readings.intervals])
     assert history[0]["at"] == NOW - 3600
     report = await rig.admin.get("/v1/admin/status") | {"history": history}

@@ -50,7 +50,9 @@ class Coordinators:
         self._hub = hub
         self._roster = ""
         self._caps: dict[ServerId, Cap] = {}
-        self._silent: dict[str, list[str]] = {}
+        self._least_caps: dict[str, tuple[int, tuple[int, str] | None]] = {}
+        """By roster: the feeds' revision, and the lowest cap that a firm then had, with that firm."""
+        self._silent: tuple[object, ...] = {}, {}
         self._paused: dict[str, list[str]] = {}
         self._changed = asyncio.Event()
 
@@ -88,21 +90,27 @@ class Coordinators:
         """Refuse a plain `k` above a firm's cap. A firm's cap is its most generous server's, even if away."""
         if settings.reconstruction is Reconstruction.EXACT:
             return
-        caps: dict[str, int] = {}
-        for status in self.feeds.statuses:
-            for server in status.servers:
-                if server.state != "refused" and server.firm in roster.firms:
-                    caps[server.firm] = max(caps.get(server.firm, 0), server.max_entries)
-        members = {(member.firm, member.model) for member in roster.members}
-        for (firm, _), known in self._caps.items():
-            if any((firm, model) in members for model in known.models):
-                caps[firm] = max(caps.get(firm, 0), known.max_entries)
-        cap, firm = min(((cap, firm) for firm, cap in caps.items()), default=(settings.k, ""))
+        revision, least = self._least_caps.get(roster.id, (None, None))
+        if revision != self.feeds.revision:
+            least = self._least_cap(roster)
+            self._least_caps[roster.id] = self.feeds.revision, least
+        cap, firm = least or (settings.k, "")
         if settings.k > cap:
             reason = f"{firm} discloses no more; `exact` gives the full blend at any k"
             raise RequestError(
                 f"k can be at most {cap:,} under `{settings.reconstruction}`, as {reason}", "k"
             )
+
+    def _least_cap(self, roster: Roster) -> tuple[int, str] | None:
+        caps: dict[str, int] = {}
+        firms, members = set(roster.firms), {(member.firm, member.model) for member in roster.members}
+        for server in self.feeds.servers.values():
+            if server.state != "refused" and server.firm in firms:
+                caps[server.firm] = max(caps.get(server.firm, 0), server.max_entries)
+        for (firm, _), known in self._caps.items():
+            if any((firm, model) in members for model in known.models):
+                caps[firm] = max(caps.get(firm, 0), known.max_entries)
+        return min(((cap, firm) for firm, cap in caps.items()), default=None)
 
     async def discover(self) -> NoReturn:
         """Follow whichever coordinators the store lists. While it is away, keep those already known."""
@@ -115,7 +123,8 @@ class Coordinators:
                     self._count_beats({found.name: found.beats for found in listed})
                     self.isolation.heard()
                     self._roster = (await self._catalog.current()).id
-                    self._caps = (await standing.read()).caps
+                    if (caps := (await standing.read()).caps) != self._caps:
+                        self._caps, self._least_caps = caps, {}
                 await asyncio.sleep(_POLL_S)
         finally:
             await self.feeds.close()
@@ -148,9 +157,12 @@ class Coordinators:
         self._changed.set()
         if any(not feed.quiet_s for feed in self.feeds.live):
             self.isolation.heard()
-        silent = {roster: firms for roster, firms in self.feeds.silent.items() if firms}
-        paused = {name: firms for status in self.feeds.statuses for name, firms in status.paused.items()}
+        silences, paused = self.feeds.silences, self.feeds.paused
+        silent = {roster: firms for roster, firms in silences.everywhere.items() if firms}, silences.in_cells
         if silent != self._silent:
             self._hub.wake_all()
-        self._hub.wake(name for name in paused | self._paused if paused.get(name) != self._paused.get(name))
+        if paused is not self._paused:
+            self._hub.wake(
+                name for name in paused | self._paused if paused.get(name) != self._paused.get(name)
+            )
         self._silent, self._paused = silent, paused

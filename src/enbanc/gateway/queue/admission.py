@@ -143,12 +143,12 @@ class Admission:
         for name in (*saved, *seen, *(each.id for each in running)) if self._newcomers else ():
             self._newcomers.pop(name, None)
         statuses = self._feeds.statuses
-        servers = self._feeds.serving
+        servers = [server for server in self._feeds.servers.values() if server.state == "serving"]
         resting = {name for s in statuses for name, each in s.queue.items() if each.held_back}
         moves = self.gate.review(
             began,
             running + [each.session for each in self._newcomers.values()],
-            (Reader(x.firm, x.server, x.read - x.read_apart, x.token_s) for x in servers.values()),
+            (Reader(x.firm, x.server, x.read - x.read_apart, x.token_s) for x in servers),
             resting.union(*(status.paused for status in statuses)),
             lambda roster: self._feeds.absent(roster) == [],
             {name for status in statuses for name, each in status.queue.items() if each.lacks_room},

@@ -117,6 +117,4 @@ def _is_current(waiting: list[str], feeds: Feeds, resumed_s: float) -> bool:
 
     A coordinator tells of a server that joins before it can have any answer from it.
     """
-    return resumed_s > _STATUS_LAG_S or not set(waiting) <= {
-        server.firm for status in feeds.statuses for server in status.servers
-    }
+    return resumed_s > _STATUS_LAG_S or not set(waiting) <= {firm for firm, _ in feeds.servers}

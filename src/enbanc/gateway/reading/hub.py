@@ -32,7 +32,10 @@ class Tail:
         self.finish_reason: FinishReason | None = None
         self.failure: str | None = None
         self.owner: str | None = None
-        """As of the last look in the store, which is never long ago while nothing arrives."""
+        """As of the last look in the store, which is never long ago while nothing arrives.
+
+        A commit clears it, since that may come from a new owner, in a cell that lacks no firm.
+        """
         self.damaged = False
         """Whether the store has lost the rest."""
         self.readers = 0
@@ -108,6 +111,7 @@ class Hub:
         for commit in commits:
             if tail := self._tails.get(commit.session):
                 tail.extend(commit.start, commit.tokens)
+                tail.owner = None
                 if commit.ended or tail.has_gap:
                     self.check([commit.session])
 

@@ -78,8 +78,7 @@ def _require_consent(gateway: Gateway, roster: Roster, earlier: Iterable[Roster]
 
 def _stances(gateway: Gateway, firm: str) -> set[str]:
     """What the firm's connected servers say of evaluations."""
-    statuses = gateway.coordinators.feeds.statuses
-    return {server.evaluations for status in statuses for server in status.servers if server.firm == firm}
+    return {server.evaluations for server in gateway.coordinators.feeds.links() if server.firm == firm}
 
 
 async def _measured_before(gateway: Gateway, roster: str, *, join: bool) -> list[Roster]:

@@ -1,13 +1,12 @@
 """Prometheus metrics: the gateway's own, and those that coordinators report on their feeds."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from operator import attrgetter
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
-from prometheus_client.registry import Collector
 
 from enbanc.domain.health import Concern, ConcernKind
 from enbanc.gateway.cluster.coordinators import Coordinators
@@ -16,7 +15,7 @@ from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.hub import Hub
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.store import StoreWatch
-from enbanc.wire.feed import ServerStatus, Status
+from enbanc.wire.feed import ServerStatus, Status, View
 
 _SESSION_GAUGES = {
     "paused": ("sessions_paused", "Sessions that wait for a firm."),
@@ -49,18 +48,15 @@ _CACHE_GAUGES = {
 }
 
 
-class Metrics(Collector):
+class Metrics:
     def __init__(
         self, hub: Hub, coordinators: Coordinators, admission: Admission, shares: Shares, store: StoreWatch
     ) -> None:
         self.expiries: dict[str, Callable[[], float]] = {}
         """When each of this gateway's own certificates expires."""
-        self.concerns: list[Concern] = []
-        """The status's, which each scrape sets first."""
         self._admission = admission
         self._shares = shares
         self._hub = hub
-        self._feeds = coordinators.feeds
         self._latencies = coordinators.latencies
         self._store = store
         self.registry = CollectorRegistry()
@@ -74,10 +70,13 @@ class Metrics(Collector):
             registry=self.registry,
         )
         ProcessCollector(registry=self.registry)
-        self.registry.register(self)
 
-    def collect(self) -> Iterator[Metric]:
-        statuses = self._feeds.statuses
+    def scrape(self, views: Sequence[View], concerns: list[Concern]) -> list[Metric]:
+        return [*self.registry.collect(), *self._collect(views, concerns)]
+
+    def _collect(self, views: Sequence[View], concerns: list[Concern]) -> Iterator[Metric]:
+        statuses = [view.status for view in views]
+        servers = {(each.firm, str(each.server)): each for view in views for each in view.servers}
         yield GaugeMetricFamily("enbanc_streams", "Streams open on this gateway.", self._hub.readers)
         yield CounterMetricFamily(
             "enbanc_stream_repairs",
@@ -94,13 +93,16 @@ class Metrics(Collector):
         )
         yield GaugeMetricFamily("enbanc_coordinators", "Coordinators that this gateway hears.", len(statuses))
         yield from _coordinators(statuses)
-        yield from _concerns(self.concerns, statuses)
-        yield from _servers(statuses)
-        yield from _caches(statuses)
+        yield from _concerns(concerns, {firm for firm, _ in servers})
+        yield from _cells(statuses)
+        yield from _servers(views)
+        yield from _caches(servers)
         yield from self._latencies.collect()
         yield from _store(self._store)
         expiries = {name: node.expires_at for name, node in self._store.nodes().items() if node}
-        yield _certificates(statuses, expiries | {name: expiry() for name, expiry in self.expiries.items()})
+        expiries |= {name: expiry() for name, expiry in self.expiries.items()}
+        expiries |= {status.coordinator: status.expires_at for status in statuses}
+        yield _certificates(expiries | {"/".join(name): each.expires_at for name, each in servers.items()})
 
 
 def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
@@ -130,6 +132,13 @@ def _coordinators(statuses: list[Status]) -> Iterator[Metric]:
         yield counter
 
 
+def _cells(statuses: list[Status]) -> Iterator[Metric]:
+    cell = GaugeMetricFamily("enbanc_coordinator_cell", "The number of its cell.", labels=["coordinator"])
+    for status in statuses:
+        cell.add_metric([status.coordinator], status.cell)
+    yield cell
+
+
 def _store(watch: StoreWatch) -> Iterator[Metric]:
     def gauge(name: str, meaning: str) -> GaugeMetricFamily:
         return GaugeMetricFamily(f"enbanc_store_{name}", meaning, labels=["node"])
@@ -151,7 +160,7 @@ def _store(watch: StoreWatch) -> Iterator[Metric]:
     )
 
 
-def _concerns(concerns: list[Concern], statuses: list[Status]) -> Iterator[Metric]:
+def _concerns(concerns: list[Concern], connected: set[str]) -> Iterator[Metric]:
     problem = GaugeMetricFamily(
         "enbanc_problem", "1 for each that the status names.", labels=["kind", "name"]
     )
@@ -162,15 +171,12 @@ def _concerns(concerns: list[Concern], statuses: list[Status]) -> Iterator[Metri
     yield problem
     awaited = {name for kind, name in named if kind == "firm"}
     silent = GaugeMetricFamily("enbanc_firm_silent", "Whether sessions wait for the firm.", labels=["firm"])
-    for firm in sorted(awaited.union(server.firm for status in statuses for server in status.servers)):
+    for firm in sorted(awaited | connected):
         silent.add_metric([firm], firm in awaited)
     yield silent
 
 
-def _certificates(statuses: list[Status], expiries: dict[str, float]) -> Metric:
-    for status in statuses:
-        expiries[status.coordinator] = status.expires_at
-        expiries.update({f"{server.firm}/{server.server}": server.expires_at for server in status.servers})
+def _certificates(expiries: dict[str, float]) -> Metric:
     gauge = GaugeMetricFamily("enbanc_certificate_expiry_seconds", "In Unix time.", labels=["name"])
     for name, expires_at in expiries.items():
         if expires_at:
@@ -178,42 +184,43 @@ def _certificates(statuses: list[Status], expiries: dict[str, float]) -> Metric:
     return gauge
 
 
-def _caches(statuses: list[Status]) -> Iterator[Metric]:
-    caches = {(each.firm, str(each.server)): each.cache for status in statuses for each in status.servers}
+def _caches(servers: dict[tuple[str, str], ServerStatus]) -> Iterator[Metric]:
     for field, (name, meaning) in _CACHE_GAUGES.items():
         gauge = GaugeMetricFamily(f"enbanc_server_{name}", meaning, labels=["firm", "server"])
-        for server, cache in caches.items():
-            gauge.add_metric(server, getattr(cache, field))
+        for labels, server in servers.items():
+            gauge.add_metric(labels, getattr(server.cache, field))
         yield gauge
 
 
-def _servers(statuses: list[Status]) -> Iterator[Metric]:
+def _servers(views: Sequence[View]) -> Iterator[Metric]:
     labels = ["coordinator", "firm", "server"]
     up = GaugeMetricFamily("enbanc_server_up", "Whether a connected server is serving.", labels=labels)
     links = {
         field: CounterMetricFamily(f"enbanc_server_{name}", meaning, labels=labels)
         for field, (name, meaning) in _LINK_TOTALS.items()
     }
-    sums: defaultdict[tuple[str, str, str], list[ServerStatus]] = defaultdict(list)
     serving: dict[tuple[str, str, str], bool] = {}
     heard: defaultdict[tuple[str, str], list[ServerStatus]] = defaultdict(list)
-    each_link = sum(len(status.servers) for status in statuses) <= _MOST_LINKS
-    for status in statuses:
-        for server in status.servers:
-            firm, number = name = server.firm, str(server.server)
-            sums[status.coordinator, firm, number * each_link].append(server)
+    each_link = sum(len(view.servers) for view in views) <= _MOST_LINKS
+    for status, servers, _ in views:
+        for firm, (size, answers, waited_ms, stalls) in () if each_link else status.firms.items():
+            for counter, amount in zip(
+                links.values(), (size, answers, waited_ms / 1000, stalls), strict=True
+            ):
+                counter.add_metric([status.coordinator, firm, ""], amount)
+        for server in servers:
+            name = server.firm, str(server.server)
+            for field, counter in links.items() if each_link else ():
+                counter.add_metric([status.coordinator, *name], getattr(server, field))
             seen_as = status.coordinator * each_link, *name
             serving[seen_as] = serving.get(seen_as, False) or server.state == "serving"
             heard[name].append(server)
     for seen_as, is_up in serving.items():
         up.add_metric(seen_as, is_up)
-    for field, counter in links.items():
-        for link, servers in sums.items():
-            counter.add_metric(link, sum(map(attrgetter(field), servers)))
     yield up
     yield from links.values()
     for total, meaning in _SERVER_TOTALS.items():
         counter = CounterMetricFamily(f"enbanc_server_{total}", meaning, labels=labels[1:])
-        for name, servers in heard.items():  # Every coordinator hears the same total, some a little later.
-            counter.add_metric(name, max(map(attrgetter(total), servers)))
+        for name, seen in heard.items():  # Its coordinators hear the same total, some a little later.
+            counter.add_metric(name, max(map(attrgetter(total), seen)))
         yield counter

@@ -1,6 +1,7 @@
 """The routes that monitors ask."""
 
-from collections.abc import Collection
+import asyncio
+from collections.abc import Iterable
 
 import msgspec
 from aiohttp import web
@@ -28,13 +29,12 @@ _FOR_A_LOST_KEY = ("enbanc_problem",)
 """It then names only the damage, which any other route would tell that caller too."""
 
 
-class _Only(Collector):
-    def __init__(self, names: Collection[str], whole: Collector) -> None:
-        self._names = names
-        self._whole = whole
+class _Collected(Collector):
+    def __init__(self, metrics: Iterable[Metric]) -> None:
+        self._metrics = list(metrics)
 
     def collect(self) -> list[Metric]:
-        return [metric for metric in self._whole.collect() if metric.name in self._names]
+        return self._metrics
 
 
 class Health(msgspec.Struct):
@@ -74,16 +74,18 @@ async def ready(request: web.Request) -> web.Response:
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
     gateway, user = request.app[GATEWAY], None
+    views = gateway.coordinators.feeds.views
     try:
         user = await caller(request)
-        gateway.metrics.concerns = (await assess(gateway)).concerns
+        if user.admin or user.firm == _OPERATOR:
+            views = await gateway.coordinators.feeds.survey()
+        concerns = (await assess(gateway, views)).concerns
     except Damaged as error:
         gateway.damage.note(error)
-        gateway.metrics.concerns = [Concern("damage", "", str(error))]
-    shown: Collector = gateway.metrics.registry
-    if user is None:
-        shown = _Only(_FOR_A_LOST_KEY, shown)
-    elif not (user.admin or user.firm == _OPERATOR):
-        shown = _Only(_FOR_ANY_KEY, shown)
-    headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
-    return web.Response(body=generate_latest(shown), headers=headers)
+        concerns = [Concern("damage", "", str(error))]
+    shown = gateway.metrics.scrape(views, concerns)
+    if not (user and (user.admin or user.firm == _OPERATOR)):
+        shown = [metric for metric in shown if metric.name in (_FOR_ANY_KEY if user else _FOR_A_LOST_KEY)]
+    # With hundreds of servers, writing them out here would pause the streams.
+    body = await asyncio.to_thread(generate_latest, _Collected(shown))
+    return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})

@@ -157,9 +157,8 @@ async def _offers(gateway: Gateway, seats: Sequence[Seat] = ()) -> _Offers:
         (seat.firm, seat.model) for each in await gateway.store.rosters.all() for seat in each.roster.members
     }
     offers: _Offers = defaultdict(dict)
-    for status in gateway.coordinators.feeds.statuses:
-        for server in status.servers:
-            offers[server.firm].update({offer.model: offer for offer in server.offers})
+    for server in gateway.coordinators.feeds.links():
+        offers[server.firm].update({offer.model: offer for offer in server.offers})
     for firm, models in offers.items():
         for model in [model for model in models if (firm, model) in seated]:
             models[model] = msgspec.structs.replace(models[model], unportable="")

@@ -11,15 +11,14 @@ from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Interval
 from enbanc.gateway.status.report import other_versions, report
 from enbanc.store.tables.accounts import RULES_IN_DOUBT
-from enbanc.wire.feed import Status
+from enbanc.wire.feed import View
 
 
-async def assess(gateway: Gateway, intervals: Sequence[Interval] = ()) -> Report:
-    feeds = gateway.coordinators.feeds
-    statuses = feeds.statuses
-    roster, (expected, missed, expiries), damage, is_restored = await asyncio.gather(
+async def assess(gateway: Gateway, views: Sequence[View], intervals: Sequence[Interval] = ()) -> Report:
+    feeds, statuses = gateway.coordinators.feeds, [view.status for view in views]
+    roster, (expected, (unheard, missed), expiries), damage, is_restored = await asyncio.gather(
         gateway.store.rosters.current(),
-        noted(gateway, statuses),
+        noted(gateway),
         gateway.damage.problems(),
         gateway.store.accounts.is_everybody_masked(),
     )
@@ -37,17 +36,16 @@ async def assess(gateway: Gateway, intervals: Sequence[Interval] = ()) -> Report
     found += other_versions(feeds.other_versions.recent, statuses)
     found += [Concern("store", "", sentence) for sentence in gateway.store_watch.problems()]
     gauges = Gauges.of(statuses, gateway.admission.gate)
-    silent = feeds.silent.get(roster.id, []) if roster else []
-    return report(roster, statuses, expected, intervals, gauges, time.time(), silent, found)
+    return report(roster, views, expected, intervals, gauges, time.time(), feeds.silences, found, unheard)
 
 
-async def noted(
-    gateway: Gateway, statuses: list[Status]
-) -> tuple[servers.Servers, list[Concern], dict[str, float]]:
+async def noted(gateway: Gateway) -> tuple[servers.Servers, tuple[set[str], list[Concern]], dict[str, float]]:
     """What the store remembers for the report, once it has been told what is new."""
+    feeds = gateway.coordinators.feeds
+    serving = {name for name, server in feeds.servers.items() if server.state == "serving"}
     own = {name: expiry() for name, expiry in gateway.metrics.expiries.items()}
     return await asyncio.gather(
-        servers.expected(gateway.store, statuses),
-        servers.missed_nodes(gateway.store, statuses, gateway.coordinators.name),
+        servers.expected(gateway.store, serving),
+        servers.missed_nodes(gateway.store, feeds.statuses, gateway.coordinators.name),
         certificates.of_gateways(gateway.store, own, time.time()),
     )

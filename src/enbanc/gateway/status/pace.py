@@ -1,5 +1,6 @@
 """Which parts are slow. It goes by what sessions have lately waited for, as their own accounts do."""
 
+import functools
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -7,10 +8,11 @@ from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from msgspec.structs import asdict
 
 from enbanc.domain.health import Limit, Pace, Slow
-from enbanc.wire.feed import STANDING_S, Status
+from enbanc.wire.feed import RECENT_S, STANDING_S, Status, View, by_cell
 from enbanc.wire.twins import LinkFault
 
-EVERY_S, KEEP = 1.0, 6
+EVERY_S, SPAN_S = 1.0, RECENT_S + 1
+KEEP = round(SPAN_S / EVERY_S)
 """How often a gateway keeps the coordinators' statuses for `Recent`, and how many."""
 _SHARE = 1 / 3
 """A part is named if it takes this much of the time."""
@@ -33,9 +35,13 @@ _Sums = defaultdict[str, float]
 
 
 class Recent:
-    """How the coordinators' totals have grown over some moments, of which the last is now."""
+    """How the totals of the coordinators in `views` have grown since some earlier moments."""
 
-    def __init__(self, moments: Sequence[Sequence[Status]]) -> None:
+    def __init__(
+        self, moments: Iterable[Sequence[Status]], views: Sequence[View], silent_s: Mapping[str, float]
+    ) -> None:
+        self.silent_s = silent_s
+        """For how long each firm has lately paused sessions."""
         self.causes: dict[str, _Sums] = {}
         self.writing_s: _Sums = defaultdict(float)
         """Both by coordinator."""
@@ -52,13 +58,26 @@ class Recent:
         """The firms that have a new server, or read long texts, or short ones for much of the time."""
         self.twin_faults: dict[tuple[str, int], dict[int, LinkFault]] = {}
         """Of each server that served both at the first moment and at the last."""
-        for last in moments[-1]:
-            own = [each for moment in moments for each in moment if each.coordinator == last.coordinator]
-            first = next(each for each in own if each.spent.seconds <= last.spent.seconds)  # or it restarted
+        self._moments, self._views = list(moments), views
+        past = defaultdict[str, list[Status]](list)
+        for status in (each for moment in self._moments for each in moment):
+            past[status.coordinator].append(status)
+        for view in views:
+            last = view.status
+            # With a greater total, it has restarted since.
+            first = next((x for x in past[last.coordinator] if x.spent.seconds <= last.spent.seconds), last)
             if last.spent.seconds - first.spent.seconds >= _LEAST_S:
-                self._add(first, last)
+                self._add(first, view)
 
-    def _add(self, first: Status, last: Status) -> None:
+    @functools.cached_property
+    def cells(self) -> dict[int, "Recent"]:
+        """The same for each cell. What holds up one cell of ten is a small share of the whole."""
+        if len(cells := by_cell(self._views)) == 1:
+            return dict.fromkeys(cells, self)
+        return {cell: Recent(self._moments, cells[cell], self.silent_s) for cell in sorted(cells)}
+
+    def _add(self, first: Status, view: View) -> None:
+        last = view.status
         name, before, after = last.coordinator, first.spent, last.spent
         causes = self.causes[name] = defaultdict(float, _growth(before.causes, after.causes))
         self.writing_s[name] = sum(causes[cause] for cause in _WRITING)
@@ -68,13 +87,15 @@ class Recent:
         span_s = after.seconds - before.seconds
         for gateway, seconds in _growth(before.gateways, after.gateways):
             self.gateways[gateway] = max(self.gateways[gateway], min(seconds / span_s, 1))
-        for part, seconds in _silences(first, last).items():
+        for part, seconds in _silences(first, view).items():
             self.mute[part] = min(self.mute.get(part, 1), seconds / span_s)
         self.second_drafters[name] = (after.second_drafter - before.second_drafter) / span_s
+        if view.earlier is None:
+            return
         silent = {firm for firms in last.silent.values() for firm in firms}
         self.standing.update({firm: count for firm, count in last.standing.items() if firm not in silent})
-        earlier = {(each.firm, each.server): each for each in first.servers}
-        for server in last.servers:
+        earlier = {(each.firm, each.server): each for each in view.earlier}
+        for server in view.servers:
             then = earlier.get((server.firm, server.server))
             read_s = (server.read - then.read) * server.token_s if then else span_s
             if read_s >= _READING_SHARE * span_s or (then and server.read_apart > then.read_apart):
@@ -90,6 +111,7 @@ class Recent:
         """Of the time of all sessions that were being written."""
         return _share(seconds, sum(self.writing_s.values()))
 
+    @functools.cached_property
     def answers(self) -> dict[tuple[str, int], dict[Limit, float]]:
         """The parts of each working server's usual answer."""
         return {
@@ -106,14 +128,22 @@ def pace(recent: Recent, firms: Collection[str]) -> Pace | None:
 
 def slow_parts(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
     """All that `pace` does not say."""
-    for firm, count in sorted(recent.standing.items()):
-        if firm not in recent.reading:
-            sessions = "1 session has" if count == 1 else f"{count:,} sessions have"
-            waits = f"{sessions} waited over {STANDING_S:g} s for {firm}"
-            yield Slow("firm", firm, f"{waits}, although it is connected and is not busy reading prompts.")
+    standing = Counter[str]()
+    for cell in recent.cells.values():
+        standing.update({firm: count for firm, count in cell.standing.items() if firm not in cell.reading})
+    for firm, count in sorted(standing.items()):
+        sessions = "1 session has" if count == 1 else f"{count:,} sessions have"
+        waits = f"{sessions} waited over {STANDING_S:g} s for {firm}"
+        yield Slow("firm", firm, f"{waits}, although it is connected and is not busy reading prompts.")
     awaited = list(_holding_up(recent, firms))
     for each in awaited[1:]:
         yield Slow("firm", each.firm, f"{each.firm} is slow too, limited by {each.limit}. {each.detail}")
+    named = {each.firm for each in awaited}
+    for number, cell in recent.cells.items():
+        for each in _holding_up(cell, [firm for firm in firms if firm not in named]):
+            said = f"{each.firm} is slow in cell {number}, limited by {each.limit}."
+            yield Slow("firm", each.firm, f"{said} {each.detail}")
+            awaited.append(each)
     if (share := recent.share(sum(causes["store"] for causes in recent.causes.values()))) >= _SHARE:
         detail = f"The store is slow or cannot write: text waited to be saved {share:.0%} of the time."
         yield Slow("store", "store", detail)
@@ -148,7 +178,7 @@ def _has_slow_server_only(recent: Recent, firm: str) -> bool:
     """A slow server beside a sound one is named in place of its firm."""
     if not (slow := {each.name for each in _slow_twins(recent, [firm])}):
         return False
-    answers = {server: sum(parts.values()) for server, parts in recent.answers().items()}
+    answers = {server: sum(parts.values()) for server, parts in recent.answers.items()}
     others = [seconds for server, seconds in answers.items() if server[0] != firm]
     rest = [seconds for server, seconds in answers.items() if server[0] == firm and _name(server) not in slow]
     return (
@@ -157,8 +187,10 @@ def _has_slow_server_only(recent: Recent, firm: str) -> bool:
 
 
 def _limit(recent: Recent, firm: str) -> tuple[Limit, str]:
+    if firm in recent.silent_s:  # Its answers are slow for a while after a thaw, but that is not the cause.
+        return "stalls", f"It was silent for {recent.silent_s[firm]:.1f} of the last {SPAN_S:g} s."
     mute = {server: share for server, share in recent.mute.items() if server.rpartition("/")[0] == firm}
-    answers = recent.answers()
+    answers = recent.answers
     steady = [each for each in answers if each[0] == firm and mute.get(_name(each), 0) < _SHARE]
     others = [parts for (name, _), parts in answers.items() if name != firm]
     if steady and others:
@@ -196,13 +228,15 @@ def _fullest(recent: Recent, firms: Collection[str]) -> Pace | None:
 
 def _slow_twins(recent: Recent, firms: Collection[str]) -> Iterator[Slow]:
     """Their firms may hold nobody up much, since their other servers have most sessions."""
-    answers = {server: sum(parts.values()) for server, parts in recent.answers().items()}
-    for server in sorted(recent.delays):
-        twins = [each for each in recent.delays if each[0] == server[0] and each != server]
-        if server[0] not in firms or not twins:
+    answers = {server: sum(parts.values()) for server, parts in recent.answers.items()}
+    numbers = defaultdict[str, list[int]](list)
+    for firm, number in recent.delays:
+        numbers[firm].append(number)
+    for server in sorted(server for server in recent.delays if server[0] in firms):
+        if not (twins := [(server[0], number) for number in numbers[server[0]] if number != server[1]]):
             continue
-        name = _name(server)
-        usual_s = min((answers[twin] for twin in twins if twin in answers), default=None)
+        name, theirs = _name(server), [answers[twin] for twin in twins if twin in answers]
+        usual_s = statistics.median_low(theirs) if theirs else None  # The quickest may have little to do.
         if (share := recent.mute.get(name, 0)) >= _SHARE:
             yield Slow("server", name, f"Nothing came from {name} for {share:.0%} of the time.")
         elif usual_s is not None and answers.get(server, 0) >= _SLOWER_THAN_TWINS * usual_s + _LEAST_EXCESS_S:
@@ -229,10 +263,10 @@ def _slow_links(recent: Recent, firms: Collection[str], slow_servers: Collection
         yield Slow("twins", firm, f"{said} Copies are late, or their texts are read twice.")
 
 
-def _silences(first: Status, last: Status) -> dict[str, float]:
+def _silences(first: Status, view: View) -> dict[str, float]:
     """In seconds, for each server that this coordinator was listening for."""
-    found = {name: seconds for name, seconds in _growth(first.spent.mute, last.spent.mute) if seconds}
-    for server in last.servers:
+    found = {name: seconds for name, seconds in _growth(first.spent.mute, view.status.spent.mute) if seconds}
+    for server in view.servers:
         if server.rests:
             found.pop(f"{server.firm}/{server.server}", None)
         else:

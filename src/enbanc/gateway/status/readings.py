@@ -8,8 +8,6 @@ from enbanc.domain.health import Point
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.wire.feed import Status
 
-_SERVER_TOTALS = "bytes_in", "answers", "waited_s", "stalls"
-
 
 @dataclass
 class Interval:
@@ -20,6 +18,8 @@ class Interval:
     gauges: Gauges = field(default_factory=Gauges)
     counts: Counter[str] = field(default_factory=Counter)
     firms: defaultdict[str, Counter[str]] = field(default_factory=lambda: defaultdict(Counter))
+    silent_s: dict[str, float] = field(default_factory=dict)
+    """For how long each firm paused sessions. A firm with no link has no waits to count."""
 
     def point(self) -> Point:
         tokens = self.counts["committed"]
@@ -37,8 +37,13 @@ class Interval:
 
     def latency_ms(self, firm: str) -> float | None:
         counts = self.firms.get(firm, Counter())
-        latency = _ratio(1000 * counts["waited_s"], counts["answers"] or counts["waited_s"] > 0)
+        latency = _ratio(counts["waited_ms"], counts["answers"] or counts["waited_ms"] > 0)
+        if firm in self.silent_s:
+            latency = max(latency or 0, 1000 * self.silent_s[firm])
         return None if latency is None else round(latency, 1)
+
+    def stalls(self, firm: str) -> int:
+        return max(self.firms[firm]["stalls"], int(firm in self.silent_s))
 
 
 class Readings:
@@ -49,8 +54,15 @@ class Readings:
         self.intervals: deque[Interval] = deque(maxlen=keep)
         self._totals: dict[tuple[object, ...], Mapping[str, int]] = {}
 
-    def take(self, statuses: Sequence[Status], gauges: Gauges, at: float, seconds: float) -> None:
-        interval = Interval(at, seconds, gauges)
+    def take(
+        self,
+        statuses: Sequence[Status],
+        gauges: Gauges,
+        at: float,
+        seconds: float,
+        silent_s: Mapping[str, float],
+    ) -> None:
+        interval = Interval(at, seconds, gauges, silent_s=dict(silent_s))
         before, self._totals = self._totals, {}
 
         def count(into: Counter[str], totals: Mapping[str, int], *source: object) -> None:
@@ -63,10 +75,8 @@ class Readings:
 
         for status in statuses:
             count(interval.counts, status.counters, status.coordinator)
-            for server in status.servers:
-                totals = {name: getattr(server, name) for name in _SERVER_TOTALS}
-                link = status.coordinator, server.firm, server.server
-                count(interval.firms[server.firm], totals, *link)
+            for firm, totals in status.firms.items():
+                count(interval.firms[firm], totals._asdict(), status.coordinator, firm)
         if before or self.intervals:
             self._keep(interval)
 
@@ -85,6 +95,8 @@ def merge(intervals: Iterable[Interval]) -> Interval:
         whole.counts.update(interval.counts)
         for firm, counts in interval.firms.items():
             whole.firms[firm].update(counts)
+        for firm, seconds in interval.silent_s.items():
+            whole.silent_s[firm] = whole.silent_s.get(firm, 0) + seconds
     return whole
 
 

@@ -39,17 +39,20 @@ _NOTE_SERVERS_S = 1.0
 async def status(request: web.Request) -> web.Response:
     """If the store cannot check the key in time, the refusal says what is wrong with it."""
     gateway, watch = request.app[GATEWAY], request.app[GATEWAY].store_watch
+    feeds = gateway.coordinators.feeds
     try:
         async with asyncio.timeout(_STORE_WAIT_S):
             await require_admin(request)
-            found = await assess(gateway, list(request.app[_READINGS].intervals))
+        views = await feeds.survey()
+        async with asyncio.timeout(_STORE_WAIT_S):
+            found = await assess(gateway, views, list(request.app[_READINGS].intervals))
     except Damaged as error:
         gateway.damage.note(error)
         raise ApiError(503, "store_damaged", problem([str(error)]), retry_after=60) from None
     except (TimeoutError, Unavailable):
         causes = " ".join([f"The store did not answer within {_STORE_WAIT_S:g} s.", *watch.problems()])
         raise ApiError(503, "store_unavailable", causes, retry_after=5) from None
-    recent = pace.Recent([*request.app[_MOMENTS], gateway.coordinators.feeds.statuses])
+    recent = pace.Recent(request.app[_MOMENTS], views, feeds.silences.within(pace.SPAN_S, time.monotonic()))
     seated = [firm.name for firm in found.firms if firm.share is not None]
     return reply(replace(found, pace=pace.pace(recent, seated), slow=list(pace.slow_parts(recent, seated))))
 
@@ -77,27 +80,27 @@ async def trust(request: web.Request) -> web.Response:
 async def recording(app: web.Application) -> AsyncIterator[None]:
     """Take readings for as long as the gateway runs, so that the charts open with a past."""
     readings = app[_READINGS] = Readings(_KEEP, _SPAN_S)
-    watch = app[GATEWAY].store_watch
+    watch, feeds = app[GATEWAY].store_watch, app[GATEWAY].coordinators.feeds
     moments = app[_MOMENTS] = deque[list[Status]](maxlen=pace.KEEP)
 
     async def record() -> NoReturn:
         while True:
             started = time.monotonic()
             await asyncio.sleep(_EVERY_S)
-            statuses = app[GATEWAY].coordinators.feeds.statuses
-            gauges = Gauges.of(statuses, app[GATEWAY].admission.gate)
-            readings.take(statuses, gauges, time.time(), time.monotonic() - started)
+            now, gauges = time.monotonic(), Gauges.of(feeds.statuses, app[GATEWAY].admission.gate)
+            silent_s = feeds.silences.within(now - started, now)
+            readings.take(feeds.statuses, gauges, time.time(), now - started, silent_s)
 
     async def keep_moments() -> NoReturn:
         while True:
             await asyncio.sleep(pace.EVERY_S)
-            moments.append(app[GATEWAY].coordinators.feeds.statuses)
+            moments.append(feeds.statuses)
 
     async def note_servers() -> NoReturn:
         while True:
             await asyncio.sleep(_NOTE_SERVERS_S)
             with contextlib.suppress(StoreError):
-                await noted(app[GATEWAY], app[GATEWAY].coordinators.feeds.statuses)
+                await noted(app[GATEWAY])
 
     async def note_grants() -> NoReturn:
         """Ours, and those of the store's nodes, which cannot write for themselves."""

@@ -17,18 +17,20 @@ Servers = set[tuple[str, int]]
 """Each server's firm and number."""
 
 
-async def expected(store: Store, statuses: Sequence[Status]) -> Servers:
+async def expected(store: Store, serving: Servers) -> Servers:
     """Every server that has served and was not forgotten. Notes any that serve for the first time."""
-    serving = {(s.firm, s.server) for status in statuses for s in status.servers if s.state == "serving"}
     return await _note(store, _SERVERS, serving)
 
 
-async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> list[Concern]:
-    """Each coordinator and gateway that was ever heard is listed, as if it were a firm's server 0."""
+async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> tuple[set[str], list[Concern]]:
+    """The coordinators that are not heard, and what to say of those and of the gateways.
+
+    Each that was ever heard is listed, as if it were a firm's server 0.
+    """
     gateways = {name for status in statuses for name in status.gateways}
-    missed = await _missed(store, _COORDINATORS, {status.coordinator for status in statuses})
+    missed = coordinators = await _missed(store, _COORDINATORS, {status.coordinator for status in statuses})
     if statuses:  # Only coordinators hear gateways.
-        missed |= await _missed(store, _GATEWAYS, gateways) - {own}
+        missed = missed | (await _missed(store, _GATEWAYS, gateways) - {own})
     found = [
         Concern("node", name, f"{name} is not heard. If it is gone for good: enbanc status --forget {name}")
         for name in sorted(missed)
@@ -36,7 +38,7 @@ async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> li
     for name in sorted(gateways - {own}):
         if deaf := sorted(status.coordinator for status in statuses if name not in status.gateways):
             found.append(Concern("node", name, f"{name} does not reach {', '.join(deaf)}."))
-    return found
+    return coordinators, found
 
 
 async def forget(store: Store, firm: str, number: int) -> bool:

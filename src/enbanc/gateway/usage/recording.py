@@ -8,14 +8,12 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
 from datetime import UTC, date, datetime
 from typing import NoReturn
 
 from enbanc.domain.usage import Totals
 from enbanc.store import StoreError, Unavailable
 from enbanc.store.tables.usage import Usage
-from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
 
 _OBSERVE_S, _SAVE_S = 0.5, 10.0
@@ -35,16 +33,14 @@ class UsageRecorder:
         """All of it was observed during that turn."""
         self._pausing: set[str] = set()
 
-    def observe(self, statuses: Sequence[Status], silent: Mapping[str, list[str]], seconds: float) -> None:
-        """`silent` is as in `Feeds`, so a firm is blamed exactly when lawyers are told to wait for it."""
-        seated = [server for status in statuses for server in status.servers if server.state != "refused"]
-        serving = Counter(firm for firm, _ in {(x.firm, x.server) for x in seated if x.state == "serving"})
-        firms, down, pausing = {server.firm for server in seated}, set[str](), set[str]()
-        for status in statuses:
+    def observe(self, feeds: Feeds, seconds: float) -> None:
+        """A firm is blamed exactly when lawyers are told to wait for it. It is up if any cell has it."""
+        serving = Counter(server.firm for server in feeds.servers.values() if server.state == "serving")
+        firms = {server.firm for server in feeds.servers.values() if server.state != "refused"}
+        down, pausing = set[str](), feeds.silences.pausing.union(*feeds.paused.values())
+        for status in feeds.statuses:
             firms.update(*status.absent.values())
-            down.update(*(silent.get(roster, ()) for roster in status.absent))
-            pausing.update(*(silent.get(roster, ()) for roster, count in status.rosters.items() if count))
-            pausing.update(*status.paused.values())
+            down.update(*(feeds.silences.everywhere.get(roster, ()) for roster in status.absent))
         for firm in firms:
             self._unsaved[firm] += Totals(
                 observed_s=seconds,
@@ -74,7 +70,7 @@ class UsageRecorder:
         while True:
             began = time.monotonic()
             await asyncio.sleep(_OBSERVE_S)
-            self.observe(feeds.statuses, feeds.silent, min(time.monotonic() - began, _MOST_S))
+            self.observe(feeds, min(time.monotonic() - began, _MOST_S))
 
     async def keep_saving(self) -> NoReturn:
         while True:

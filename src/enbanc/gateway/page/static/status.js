@@ -8,6 +8,8 @@ import { signIn } from "./signin.js";
 const EVERY_MS = 2000;
 const TIMEOUT_MS = 6000;
 const DAY_S = 86_400;
+/** A firm with more servers has a badge for each state, and not for each server. */
+const FEW_SERVERS = 6;
 const TONES = { serving: "good", degraded: "wait", draining: "wait", unseated: "plain", unknown: "plain" };
 const FIGURES = [
   ["sessions", "Open sessions", number],
@@ -68,10 +70,30 @@ function point({ type, target, clientX }) {
   showFigures();
 }
 
-function firmRow(firm, slowest, now) {
-  const servers = firm.servers.map((server) =>
-    badge(server.state, `#${server.number}`, server.detail || `serving ${counted(server.coordinators, "coordinator")}`),
+function serverBadges(servers) {
+  const about = (server) => server.detail || `serving ${counted(server.coordinators, "coordinator")}`;
+  if (servers.length <= FEW_SERVERS) return servers.map((each) => badge(each.state, `#${each.number}`, about(each)));
+  return [...new Set(servers.map((server) => server.state))].map((state) => {
+    const numbers = servers.filter((server) => server.state === state).map((server) => `#${server.number}`);
+    return badge(state, `${numbers.length} ${state}`, numbers.join(" "));
+  });
+}
+
+const cellRow = ({ number: name, state, coordinators, servers, sessions, waits_for }) =>
+  row(
+    String(name),
+    cell(badge(state)),
+    ...[coordinators, servers, sessions].map((count) => figureCell(count, number)),
+    cell(waits_for.join(", ")),
   );
+
+const coordinatorRow = (each) =>
+  row(each.name, cell(badge(each.state)), figureCell(each.sessions, number), figureCell(each.cell, String));
+
+const ailingFirst = (parts) => parts.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
+
+function firmRow(firm, slowest, now) {
+  const servers = serverBadges(firm.servers);
   return row(
     firm.name,
     cell(badge(firm.state)),
@@ -86,7 +108,7 @@ function firmRow(firm, slowest, now) {
 }
 
 function show(report) {
-  const { roster, problems, window_s, pace, recent, firms, coordinators } = report;
+  const { roster, problems, window_s, pace, recent, firms, cells, coordinators } = report;
   const seated = firms.filter((firm) => firm.share !== null).length;
   const notices = problems.map((problem) => toned("notice", "error", problem));
   if (!problems.length) notices.push(toned("notice", "good", `All ${counted(seated, "firm")} answer.`));
@@ -102,11 +124,10 @@ function show(report) {
   showFigures();
   byId("pace").append(...report.slow.map((part) => ` ${part.detail}`));
   const slowest = highest(firms.flatMap((firm) => firm.latency_history));
-  const ailingFirst = firms.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
-  byId("firms").replaceChildren(...ailingFirst.map((firm) => firmRow(firm, slowest, recent.at)));
-  byId("coordinators").replaceChildren(
-    ...coordinators.map(({ name, state, sessions }) => row(name, cell(badge(state)), figureCell(sessions, number))),
-  );
+  byId("firms").replaceChildren(...ailingFirst(firms).map((firm) => firmRow(firm, slowest, recent.at)));
+  byId("all-cells").hidden = cells.length < 2;
+  byId("cells").replaceChildren(...ailingFirst(cells).map(cellRow));
+  byId("coordinators").replaceChildren(...ailingFirst(coordinators).map(coordinatorRow));
 }
 
 for (const type of ["pointermove", "pointerleave"]) byId("figures").addEventListener(type, point);
