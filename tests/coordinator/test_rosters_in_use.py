@@ -27,7 +27,7 @@ async def test_an_audit_that_begins_while_the_rosters_are_read_keeps_its_panel(c
         coordinator._audits.rosters += Counter([court.panel.id])
         return [record for record in await read(**options) if not record.current]
 
-    monkeypatch.setattr(court.store.rosters, "all", read_while_an_audit_begins)
+    monkeypatch.setattr(court.store.polled.rosters, "all", read_while_an_audit_begins)
     await coordinator._review()
     assert coordinator._links.panels.get(court.panel.id) is court.panel
 

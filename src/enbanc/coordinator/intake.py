@@ -119,7 +119,7 @@ class Intake:
 
         `audited` must be a live view, since an audit may take a panel while the store is being read.
         """
-        records = await self._store.rosters.all(most_sessions=1)
+        records = await self._store.polled.rosters.all(most_sessions=1)
         self._links.current = next((record.id for record in records if record.current), "")
         self.drained = {record.id for record in records if not (record.current or record.open_sessions)}
         # A roster is named by its content, so one that was altered in the store is never put to use.

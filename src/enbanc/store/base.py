@@ -7,7 +7,7 @@ Whatever a method returns is durable, unless it says otherwise. Any method but `
 from typing import Self
 
 from enbanc.store.database import Database
-from enbanc.store.lanes import HistoryLane
+from enbanc.store.lanes import HistoryLane, PollLane
 from enbanc.store.tables.accounts import Accounts
 from enbanc.store.tables.batches import Batches
 from enbanc.store.tables.erasures import Erasures
@@ -24,6 +24,17 @@ from enbanc.store.tables.timings import Timings
 from enbanc.store.tables.unstarted import Unstarted
 from enbanc.store.tables.uptime import Uptime
 from enbanc.store.tables.usage import Usage
+
+
+class Polled:
+    """The tables that nodes watch for changes. Their reads are as in `PollLane`."""
+
+    def __init__(self, database: Database) -> None:
+        lane = PollLane(database)
+        self.rosters = Rosters(lane)
+        self.sessions = Sessions(lane)
+        self.precedents = Precedents(lane)
+        self.registry = Registry(lane)
 
 
 class Store:
@@ -51,6 +62,7 @@ class Store:
         self.timings = Timings(database, self._history)
         self.unstarted = Unstarted(database)
         self.uptime = Uptime(database)
+        self.polled = Polled(database)
 
     async def close(self) -> None:
         await self._history.close()

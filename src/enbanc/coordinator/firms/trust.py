@@ -116,9 +116,9 @@ class Trust:
 
     async def review_revocations(self) -> None:
         self.credentials.refresh()  # No handshake would, if our certificate has expired.
-        if await self._store.registry.get(AUTHORITY_DOCUMENT) != self.credentials.trust:
+        if await self._store.polled.registry.get(AUTHORITY_DOCUMENT) != self.credentials.trust:
             await self._store.registry.put(AUTHORITY_DOCUMENT, self.credentials.trust)
-        if published := await self._store.registry.get(REVOCATIONS_DOCUMENT):
+        if published := await self._store.polled.registry.get(REVOCATIONS_DOCUMENT):
             self.credentials.learn(published)
         if (own := self.credentials.identity) != self._listed_as:
             await self._store.registry.note_grant(own.name, own.grant)

@@ -19,6 +19,8 @@ _TOKENS_A_REVIEW = 32_768
 """Of published text to one server, so that a long list for many servers never holds up the coordinator."""
 _CLOCK_SLACK_S = 60.0
 """A tombstone has the time of the gateway that wrote it."""
+_SAME_QUESTION_S = 10.0
+"""A poll is cheaper if it asks what the last one did."""
 _MOST_ERASED = 20_000
 
 
@@ -51,7 +53,8 @@ class Caching:
     async def review_deletions(self) -> None:
         """A gateway also tells us of each deletion at once, but that message can be lost."""
         began, since = time.time(), self._deletions_read_at - _CLOCK_SLACK_S
-        self.erase(await self._store.sessions.deleted_since(since, limit=_MOST_ERASED))
+        since -= since % _SAME_QUESTION_S
+        self.erase(await self._store.polled.sessions.deleted_since(since, limit=_MOST_ERASED))
         self._deletions_read_at = began
         oldest = time.monotonic() - IDLE_S - _CLOCK_SLACK_S
         self._erased = {
@@ -66,7 +69,7 @@ class Caching:
         self._sharing.shares.tick(time.monotonic())
         if not self._sharing.secret:
             self._sharing.secret = await shared_secret(self._store)
-        published = await self._store.precedents.ids()
+        published = await self._store.polled.precedents.ids()
         panels = list(self._links.panels.values())
         self._catalogues = {
             panel: self._catalogues.get(panel) or Catalogue(panel.tokenizer, panel.roster.context)
