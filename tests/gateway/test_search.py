@@ -10,6 +10,7 @@ from enbanc.domain.layouts import LAYOUTS, lay_out
 from enbanc.domain.search import Match, distinct_words, first_match, query_words
 from enbanc.domain.turn import Turn
 from enbanc.gateway.context import Gateway
+from enbanc.store import Unavailable
 from enbanc.store.migrations import strokes
 from tests.gateway.rig import Rig
 from tests.store.samples import request
@@ -175,3 +176,24 @@ async def test_a_phrase_in_the_contract_beats_one_of_its_words_in_the_clause(rig
     for query, text, after in (("act of god", "Act of God", ". Fees"), ("fees", "Fees", " there")):
         [found] = (await rig.user.get("/v1/sessions", q=query))["data"]
         assert (found["match"]["text"], found["match"]["after"][:6]) == (text, after)
+
+
+async def test_gateways_share_a_backlog(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
+    """They used to begin at the same session, so that six were no quicker than one."""
+    monkeypatch.setattr("enbanc.gateway.reading.history._AT_ONCE", 2)
+    for _ in range(32):
+        await rig.store.sessions.cancel(await rig.user.create())
+    first, add = list[frozenset[str]](), rig.store.search.add
+
+    async def note(read: list) -> None:
+        first.append(frozenset(each.session for each, _ in read))
+        raise Unavailable("its first batch is all that we want to see")
+
+    monkeypatch.setattr(rig.store.search, "add", note)
+    history = Gateway(GatewayConfig(store="given"), rig.store).history
+    for _ in range(12):
+        with pytest.raises(Unavailable):
+            await history.index_unread()
+    assert len(set(first)) > 1
+    monkeypatch.setattr(rig.store.search, "add", add)
+    await index(rig)

@@ -27,7 +27,9 @@ _AT_ONCE = 16
 """Sessions in memory for one request. The longest text takes about 1 MB."""
 _INDEX_EVERY_S = 5.0
 _REST = 4
-"""The chore rests this many times as long as it worked."""
+"""The chore rests this many times as long as it computed, and once more for as long as it took in all."""
+_PARTS = 8
+"""Each gateway takes the parts of the backlog in an order of its own, so that few do the same work."""
 _ON_THE_LOOP = 20_000
 """Characters. A longer text is searched in a thread."""
 _Result = TypeVar("_Result")
@@ -76,19 +78,33 @@ class History:
 
     async def index_unread(self) -> None:
         """Gives the index every ended session that it lacks. A search reads those itself, more slowly."""
-        last: Unread | None = None
-        while unread := await self._store.search.unread(last, _AT_ONCE):
-            began, last = time.monotonic(), unread[-1]
-            by_id, read = {each.session: each for each in unread}, []
-            parts, _ = await apart(self._read, list(by_id))
-            for transcript in chain(*parts):
-                session = transcript.session
-                # Another gateway may be able to load its tokenizer.
-                if (output := await self._output(transcript)) is not None:
-                    text = f"{session.matter} {_asked(session)}{output}"
-                    read.append((by_id[session.id], await self._work(text, partial(distinct_words, text))))
-            await self._store.search.add(read)
-            await asyncio.sleep(min(_REST * (time.monotonic() - began), _INDEX_EVERY_S))
+        search = self._store.search
+        if len(unread := await search.unread(None, _AT_ONCE)) < _AT_ONCE:
+            await self._index(unread)
+            return
+        for part in random.sample(range(_PARTS), _PARTS):
+            last: Unread | None = None
+            while unread := await search.unread(last, _AT_ONCE, part, _PARTS):
+                began, last = time.monotonic(), unread[-1]
+                computed_s = await self._index(unread)
+                await asyncio.sleep(min(_REST * computed_s + time.monotonic() - began, _INDEX_EVERY_S))
+
+    async def _index(self, unread: list[Unread]) -> float:
+        """Returns for how long it worked on their texts."""
+        if not unread:
+            return 0.0
+        by_id, read = {each.session: each for each in unread}, []
+        parts, _ = await apart(self._read, list(by_id))
+        began = time.monotonic()
+        for transcript in chain(*parts):
+            session = transcript.session
+            # Another gateway may be able to load its tokenizer.
+            if (output := await self._output(transcript)) is not None:
+                text = f"{session.matter} {_asked(session)}{output}"
+                read.append((by_id[session.id], await self._work(text, partial(distinct_words, text))))
+        computed_s = time.monotonic() - began
+        await self._store.search.add(read)
+        return computed_s
 
     async def _confirm(self, candidates: list[str], words: list[str]) -> list[tuple[Session, Match | None]]:
         hits = []

@@ -117,14 +117,15 @@ class SearchIndex:
         """`words` come from `query_words`, and there is at least one."""
         return Scan(self._database, user, words, before, matter)
 
-    async def unread(self, after: Unread | None, limit: int) -> list[Unread]:
+    async def unread(self, after: Unread | None, limit: int, part: int = 0, parts: int = 1) -> list[Unread]:
+        """In the order of users. Sessions are dealt out into `parts` by their numbers."""
         rows = await self._database.read(
             f"""SELECT w.user_id, w.session, s.id, s.packs FROM search_words AS w CROSS JOIN sessions AS s
-                WHERE w.block = {_UNREAD} AND (w.user_id, w.session) > ($1, $2)
+                WHERE w.block = {_UNREAD} AND (w.user_id, w.session) > ($1, $2) AND w.session % $4 = $5
                       AND {same("s.number", "w.session")} AND s.finish_reason IS NOT NULL
                 ORDER BY w.user_id, w.session LIMIT $3""",
             *(after[:2] if after else ("", 0)),
-            limit,
+            *(limit, parts, part),
         )
         return [Unread(*row) for row in rows]
 
