@@ -7,10 +7,13 @@ import sqlite3
 import time
 from collections.abc import AsyncIterator
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from enbanc.coordinator.cells.steward import Steward
+from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.ownership import Membership
 from enbanc.coordinator.ownership.notes import Note
 from enbanc.coordinator.ownership.pulse import Pulse
@@ -93,10 +96,10 @@ async def test_a_failed_read_after_an_outage_does_not_cost_the_others_their_grac
     async def heartbeat(*_, **__) -> None:
         beats["east"] += 1
 
-    async def peers() -> list[Coordinator]:
+    async def peers(_=None) -> list[Coordinator]:
         return [Coordinator(name, "", False, count, Note().encode()) for name, count in beats.items()]
 
-    async def census(_) -> SimpleNamespace:
+    async def census(_, **__) -> SimpleNamespace:
         if failures:
             raise failures.pop()
         return SimpleNamespace(epochs={}, held={}, owners=set())
@@ -112,6 +115,7 @@ async def test_a_failed_read_after_an_outage_does_not_cost_the_others_their_grac
     pulse = Pulse("east", str(tmp_path / "store.db"), probe, lambda _: asyncio.sleep(0))
     pulse._loop.close()
     registry = SimpleNamespace(heartbeat=heartbeat, peers=peers)
+    pulse._steward = Mock(Steward, table=Table(), unsettled_rounds=0)
     pulse._store = SimpleNamespace(registry=registry, ledger=SimpleNamespace(census=census))
     for _ in range(20):
         beats["west"] += 1

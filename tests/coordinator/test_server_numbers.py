@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.coordinator.ownership.succession import Succession
 from enbanc.store import Coordinator
+from enbanc.store.tables.registry import Heard
 from enbanc.wire.link import Serve
 from tests.coordinator.court import HELLO, Court, until
 
@@ -47,7 +48,7 @@ async def test_a_process_that_has_lost_its_number_is_unseated_everywhere(court: 
 
 def test_a_dead_coordinator_keeps_no_number_in_use() -> None:
     succession = Succession("a")
-    listed = [Coordinator(name, "", False, 1, processes=frozenset([n])) for n, name in enumerate("abc")]
+    listed = [Coordinator(name, "", False, 1, heard=Heard(frozenset([n]))) for n, name in enumerate("abc")]
     succession.observe(listed)
     assert succession.heard_by_others() == {1, 2}
     succession.gone("b")

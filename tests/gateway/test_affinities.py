@@ -15,9 +15,9 @@ from enbanc.gateway.cluster.catalog import Catalog
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import LONG_RUN, shared_secret
 from enbanc.tuning import Tuning
+from enbanc.wire.cells import Affinity, Place
 from enbanc.wire.feed import Status
 from enbanc.wire.feeds import Feeds
-from enbanc.wire.spans import Affinity, Span
 from tests.gateway.rig import Rig, until
 from tests.wire.test_feeds import Feed
 
@@ -29,9 +29,9 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
 ) -> None:
     store, catalog, feeds = rig.store, Catalog(rig.store), Feeds(lambda _: None, lambda: None, lambda: None)
     entry, name = await catalog.current(), (await store.precedents.publish("Lease", FORM.strip())).id
-    spans = {str(n): Span(n / 4, (n + 1) / 4) for n in range(4)}
-    for owner, span in spans.items():
-        feeds.live[Feed()] = Status(owner, 1000, {entry.id: []}, {}, {}, {}, spans={entry.id: span})
+    places = {str(n): Place(n / 4, (n + 1) / 4) for n in range(4)}
+    for owner, place in places.items():
+        feeds.live[Feed()] = Status(owner, 1000, {entry.id: []}, {}, {}, {}, place=place)
     affinities, catalogue = (
         Affinities(store, catalog),
         Catalogue(entry.tokenizer, entry.roster.context),
@@ -60,8 +60,8 @@ async def test_the_gateway_and_the_coordinators_agree_on_a_position_that_the_use
         sharing.opened(session, panel, [])
         position = Affinity.of(panel.engine.states.entries["s"].key, 0, Tuning()).position
         owners.add(owner := feeds.choose(entry.id, affinity_of(affinities.ticket(new(word, 2 * LONG_RUN)))))
-        assert spans[owner].start <= position < spans[owner].end
-    assert owners == spans.keys()
+        assert places[owner].start <= position < places[owner].end
+    assert owners == places.keys()
 
 
 async def test_only_a_users_own_earlier_text_counts_as_warm(rig: Rig) -> None:

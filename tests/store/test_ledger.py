@@ -10,7 +10,7 @@ import pytest
 from enbanc.domain.session import Span
 from enbanc.store import Lease, Store, Unavailable, open_store
 from enbanc.store.backup import backups
-from enbanc.store.tables.registry import Registry
+from enbanc.store.tables.registry import Heard, Registry
 from enbanc.store.tables.standing import ServerId, Standings
 from tests.store.samples import FIRMS, ROSTER, accepts, append, claim, create, expected, tokens
 
@@ -247,10 +247,10 @@ async def test_an_append_that_a_dispute_refused_in_an_outage_cannot_land_later(
 
 async def test_peers_know_each_others_processes_through_changes_removal_and_damage(store: Store) -> None:
     async def beat(name: str, *processes: int) -> dict[str, frozenset[int]]:
-        await store.registry.heartbeat(name, "", processes=frozenset(processes))
+        await store.registry.heartbeat(name, "", heard=Heard(frozenset(processes)))
         listed = await store.registry.peers()
         assert listed == await Registry(store.database).peers()
-        return {each.name: each.processes for each in listed}
+        return {each.name: each.heard.processes for each in listed}
 
     many = {2**62 + 7919**3 * n for n in range(720)}
     assert await beat("a", *many) == await beat("a", *many) == {"a": many}
@@ -259,5 +259,17 @@ async def test_peers_know_each_others_processes_through_changes_removal_and_dama
     await store.registry.remove("b")
     assert await beat("b", *many) == {"a": set(), "b": many}
     await store.database.write("UPDATE coordinators SET processes = $1, beats = 16", b"\x91\x05")
-    assert [each.processes for each in await Registry(store.database).peers()] == [set(), set()]
+    assert [each.heard.processes for each in await Registry(store.database).peers()] == [set(), set()]
     assert (await beat("b", *many))["b"] == many
+
+
+async def test_a_listing_of_some_peers_also_has_any_other_with_news(store: Store) -> None:
+    for number, name in enumerate(["c-1", "c-10", "c-2"]):
+        await store.registry.heartbeat(name, "", heard=Heard(frozenset([number])))
+    await store.registry.peers()
+    assert [each.name for each in await store.registry.peers(["c-10"])] == ["c-10"]
+    await store.registry.heartbeat("c-2", "", heard=Heard(frozenset([2]), ailing=True))
+    for _ in range(2):
+        assert [each.name for each in await store.registry.peers(["c-10"])] == ["c-10", "c-2"]
+    await store.registry.peers()
+    assert [each.name for each in await store.registry.peers(["c-10"])] == ["c-10"]

@@ -11,9 +11,12 @@ from collections.abc import AsyncIterator
 import pytest
 
 from enbanc.config import WorkerConfig
+from enbanc.coordinator.cells.revision import revise
+from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.firms.directory import Directory
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.trust import Trust
+from enbanc.store.tables.registry import Seated
 from enbanc.wire import address
 from enbanc.wire.identity.credentials import Role
 from enbanc.worker.holdings import Holdings
@@ -36,6 +39,9 @@ class Site:
         self.links: dict[str, Links] = {}
         self.addresses: dict[str, str] = {}
         self.dials = Counter[str]()
+        self.table, self.seated = Table(), frozenset[Seated]()
+        self.published = ""
+        """The address that all of them give, if it is not their own."""
 
     async def add(self, name: str) -> str:
         links = self.links[name] = Links(
@@ -62,10 +68,10 @@ class Site:
             server.close("retired")
 
     def publish(self) -> None:
+        running = {name: self.published or self.addresses[name] for name in self.links}
+        self.table = revise(self.table, running, self.seated, settle=True)
         for links in self.links.values():
-            links.directory.publish(
-                {name: self.addresses[name] for name in self.links}, links.servers.values()
-            )
+            links.publish(self.table, [])
 
     def config(self, *listed: str, **settings: object) -> WorkerConfig:
         return WorkerConfig(firm="a", identity="", models=["m"], coordinators=list(listed), **settings)
@@ -137,7 +143,7 @@ async def test_a_listed_coordinator_is_dialled_while_the_others_cannot_say_who_r
         site.retire("second")
         await site.reports("first", 2)
         site.links["second"] = second
-        first.directory.publish(None, first.servers.values())
+        first.directory.lapse(first.servers.values())
         await site.all_linked()
 
 
@@ -149,11 +155,7 @@ async def test_every_coordinator_is_found_behind_a_plain_balancer(site: Site, or
     )
     for name in "abcde":
         await site.add(name)
-    hidden = dict.fromkeys("abcdef", "127.0.0.1:1")
-    site.publish = lambda: [
-        each.directory.publish({name: hidden[name] for name in site.links}, each.servers.values())
-        for each in site.links.values()
-    ]
+    site.published = "127.0.0.1:1"
     site.publish()
     async with site.worker(entry) as worker:
         await site.all_linked()

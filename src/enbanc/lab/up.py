@@ -232,12 +232,15 @@ def _awaited(roster: Roster, manifest: Manifest, names: Sequence[str]) -> dict[s
             raise _Revoked(min(able) >= coordinators) from None
         return {"the gateways": ""}
     awaited = {name: "" for name, firm in ours.items() if firm in roster.firms}
-    for firm in msgspec.json.decode(status, type=Report).firms:
+    report = msgspec.json.decode(status, type=Report)
+    sizes = {cell.number: cell.coordinators for cell in report.cells}
+    for firm in report.firms:
         for server in firm.servers:
-            if server.coordinators >= coordinators:
+            if server.coordinators >= sum(sizes[cell] for cell in server.cells) > 0:
                 awaited.pop(f"{firm.name}/{server.number}", None)
             elif server.state == "refused" and (name := f"{firm.name}/{server.number}") in awaited:
                 awaited[name] = server.detail
-    if not awaited and set(roster.firms) <= set(ours.values()) and min(able) < coordinators:
+    ready = min(able) if set(roster.firms) <= set(ours.values()) else sum(sizes.values())
+    if not awaited and ready < coordinators:
         return {"the coordinators": ""}
     return awaited

@@ -8,10 +8,10 @@ import msgspec
 
 from enbanc.domain.evaluation import Stance
 from enbanc.domain.events import Reading
+from enbanc.wire.cells import Place
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
 from enbanc.wire.reuse import CacheUse
-from enbanc.wire.spans import Span
 from enbanc.wire.twins import LinkFault
 
 SILENCE_S = 2.0
@@ -114,6 +114,8 @@ class ServerStatus(msgspec.Struct, gc=False):
     rests: bool = False
     """Whether its link is idle by agreement, and so shows neither that it runs nor that it stalls."""
     twin_faults: dict[int, LinkFault] = {}
+    guest: bool = False
+    """Whether it is not of this coordinator's cell. It is new, or has moved and still has sessions here."""
 
 
 FIGURES = frozenset(
@@ -197,8 +199,6 @@ class Status(msgspec.Struct, tag=2):
     queue: dict[str, Queued] = {}
     spending: dict[int, int] = {}
     """What each active user's sessions here have lately cost the firms, in tokens."""
-    spans: dict[str, Span] = {}
-    """For each roster, the positions at whose servers it would keep a new session."""
     spent: Spent = msgspec.field(default_factory=Spent)
     reading: dict[str, Reading] = {}
     """The sessions whose long prompts the firms are reading. They are not in `queue`."""
@@ -206,6 +206,7 @@ class Status(msgspec.Struct, tag=2):
     """For each firm, how many sessions stand for want of its answer."""
     cell: int = 0
     """It says nothing about the servers of other cells."""
+    place: Place = Place()
     firms: dict[str, FirmTotals] = {}
 
 

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from enbanc.chores import persist
+from enbanc.wire.cells import Affinity, Bid, choose
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.dialling import dial
 from enbanc.wire.evaluation import Passage, PassageLoss
@@ -36,7 +37,6 @@ from enbanc.wire.feed import (
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Revocations
 from enbanc.wire.silences import Silences
-from enbanc.wire.spans import Affinity, Bid, Span, choose
 from enbanc.wire.versions import OtherVersions
 
 _INBOX: msgspec.msgpack.Decoder[ToGateway] = msgspec.msgpack.Decoder(ToGateway)
@@ -218,13 +218,14 @@ class Feeds:
         return await asyncio.shield(feed.losses[number])
 
     def _best(self, roster: str, affinity: Affinity | None = None) -> "_Feed | None":
-        def flaws(feed: _Feed) -> tuple[int, bool]:
+        def flaws(feed: _Feed) -> tuple[int, int, bool]:
             status = self.live[feed]
-            return len(status.absent[roster]), feed.quiet_s > _DOUBT_S or status.draining or not status.fit
+            doubtful = feed.quiet_s > _DOUBT_S or status.draining or not status.fit
+            return len(status.absent[roster]), len(self.silences.at(status, roster)), doubtful
 
         def bid(feed: _Feed) -> Bid:
             status = self.live[feed]
-            return Bid(status.sessions + feed.chosen, status.lag_s, status.spans.get(roster, Span()))
+            return Bid(status.sessions + feed.chosen, status.lag_s, status.cell, status.place)
 
         able = {feed: flaws(feed) for feed, status in self.live.items() if roster in status.absent}
         least = min(able.values(), default=None)

@@ -9,6 +9,7 @@ from enbanc.domain.evaluation import Stance
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
 from enbanc.forest.work import Int64
+from enbanc.wire.cells import Cell
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Summons, Testimony
@@ -101,16 +102,6 @@ class Frozen(msgspec.Struct, tag=58):
     """This twin has missed a beat. It shows that it is not frozen by answering."""
 
     twin: Twin
-
-
-class Coordinators(msgspec.Struct, tag=60, frozen=True):
-    """Who runs. It follows `Welcome`, and comes again with each change."""
-
-    speaker: _Name
-    running: Annotated[dict[_Name, Annotated[str, Meta(max_length=300)]], Meta(max_length=256)] | None
-    """Each one's address by its name, or None while the speaker cannot read the store."""
-    spare: bool = False
-    """The server has another link to the speaker, who therefore hangs up."""
 
 
 class Load(msgspec.Struct, frozen=True, array_like=True):
@@ -255,7 +246,7 @@ class Describe(msgspec.Struct, tag=11):
 class Description(msgspec.Struct, tag=12):
     tokenizer: Outline | None
     """The current roster's, if there is one."""
-    coordinators: Coordinators | None = None
+    cell: Cell | None = None
 
 
 class Needed(msgspec.Struct, tag=19):
@@ -288,7 +279,7 @@ FromWorker = (
 ToWorker = (
     Description
     | Welcome
-    | Coordinators
+    | Cell
     | Serve
     | Release
     | MayLeave

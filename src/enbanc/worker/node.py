@@ -1,4 +1,4 @@
-"""A firm's server: it dials every coordinator and merges their requests into passes."""
+"""A firm's server: it dials its cells' coordinators and merges their requests into passes."""
 
 import asyncio
 import contextlib
@@ -24,6 +24,7 @@ from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
 from enbanc.wire import link
+from enbanc.wire.cells import Cell
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.feed import SILENCE_S
@@ -34,7 +35,6 @@ from enbanc.wire.leases import DRAFTS, Claim, Lease
 from enbanc.wire.link import (
     Accused,
     Certificate,
-    Coordinators,
     Doubts,
     Echo,
     Hello,
@@ -520,7 +520,7 @@ class Uplink(Channel[ToWorker]):
             case Welcome(firms_root):
                 worker.twins.trust(firms_root)
                 self.send(Linked(worker.scorer.exchange.linked))
-            case Coordinators():
+            case Cell():
                 worker.dialler.hear(self, message)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)

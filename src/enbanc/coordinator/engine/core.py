@@ -149,6 +149,10 @@ class Engine:
         """
         self._dispatch.assign(shares)
 
+    def uses(self, link: int) -> bool:
+        """Whether a server holds any open session."""
+        return self._dispatch.uses(link)
+
     def owed(self, slots: I64) -> Flags:
         """For each of those slots and each firm, whether the next token awaits its answer.
 

@@ -1,35 +1,135 @@
-"""Tells the servers which coordinators run, so that a firm needs the address of only one."""
+"""The table of cells as one coordinator acts on it: what it tells each server, and whom it lets go.
 
-from collections.abc import Iterable
+A server dials any coordinator at first, and is seated there. That puts it into the table, and it is then told
+its own. It keeps a link that the table no longer asks for until the coordinator has released it, which waits
+until none of its sessions is there and the servers that take its place have come. So a move pauses nothing.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
 
-from enbanc.wire.link import Coordinators, Hello
+from enbanc.coordinator.cells.table import Table
+from enbanc.store.tables.registry import Seated
+from enbanc.wire.cells import Cell, Place
+from enbanc.wire.link import Hello
 
 
 class Line(Protocol):
     hello: Hello | None
+    cell: Cell | None
+    """The last that it was sent."""
 
-    def send(self, message: Coordinators) -> None: ...
+    @property
+    def seated(self) -> Seated | None: ...
+
+    @property
+    def in_use(self) -> bool: ...
+
+    def send(self, message: Cell) -> None: ...
 
 
 class Directory:
     def __init__(self, name: str = "") -> None:
         """One without a name tells nothing."""
-        self.listing = Coordinators(name, None) if name else None
+        self.name, self.table, self.fresh = name, Table(), False
+        self.cell = 0
+        """Ours, or our last."""
+        self.place = Place()
+        self._members: Mapping[str, frozenset[int]] = {}
+        """By firm. It is empty while we have no cell."""
+        self._guests = False
+        """Whether any server is linked that is not of our cell."""
 
-    def publish(self, running: dict[str, str] | None, servers: Iterable[Line]) -> None:
-        if self.listing and running != self.listing.running:
-            self.listing = replace(self.listing, running=running)
-            for server in list(servers):
-                server.send(self.listing)
+    def publish(self, table: Table, sound: Sequence[str], servers: Iterable[Line]) -> bool:
+        """Once a round. The `sound` of our cell divide its positions. Returns whether the shares change."""
+        old, before, was_fresh = self.table, self.place, self.fresh
+        self.table, self.fresh, cell = table, True, table.cell_of(self.name)
+        if cell is None:
+            self._members = {}
+        else:
+            self.cell, self._members = cell, {firm: x.members[cell] for firm, x in table.firms.items()}
+            self.place = Place(*table.range_of(cell, self.name, sound))
+        if table != old or self._guests or not was_fresh:
+            self._tell(list(servers))
+        return table != old or before != self.place
+
+    def lapse(self, servers: Iterable[Line]) -> None:
+        """We can no longer keep the table up to date, so the firms must not rely on it alone."""
+        self.fresh = False
+        for server in servers:
+            if server.cell and not server.cell.stale:
+                server.cell = replace(server.cell, stale=True)
+                server.send(server.cell)
+
+    def shares(self, firms: Sequence[str]) -> list[dict[int, float]]:
+        positions = self.place.start, self.place.end
+        return [self.table.shares(firm, self.cell, positions) if self._members else {} for firm in firms]
+
+    def is_guest(self, firm: str, number: int) -> bool:
+        return len(self.table.cells) > 1 and number not in self._members.get(firm, ())
+
+    def serves_others(self, firm: str, number: int) -> bool:
+        """Whether a server is at work, and only in other cells."""
+        if firm not in self._members or number in self._members[firm]:
+            return False
+        return number in self.table.firms[firm].line and number not in self.table.firms[firm].away
+
+    def has_heirs(self, hello: Hello, servers: Iterable[Line]) -> bool:
+        """Whether the servers that the table lends us in place of one that is leaving have come."""
+        if len(self.table.cells) == 1 or not self.fresh or hello.firm not in self._members:
+            return True
+        lineup = self.table.firms[hello.firm]
+        known = hello.server in lineup.away or hello.server not in lineup.line
+        return known and hello.firm not in self._lacking(servers)
+
+    def describe(self) -> Cell | None:
+        table = self.table
+        return Cell(self.name, table.version, table.addresses, stale=not self.fresh) if self.name else None
 
     def greet(self, server: Line, hello: Hello, rival: Line | None) -> bool:
         """Returns whether the connection is spare. `rival` is a live one with the same firm and number."""
-        if self.listing is None:
+        if not self.name:
             return False
+        cell = self._cell_for(hello, frozenset())
         doubled = bool(rival and rival.hello and rival.hello.process == hello.process)
-        spare = doubled or self.listing.speaker in hello.linked
-        server.send(replace(self.listing, spare=spare))
-        return spare
+        astray = self.serves_others(hello.firm, hello.server) and not cell.own.isdisjoint(hello.linked)
+        server.cell = replace(cell, spare=doubled or self.name in hello.linked or astray)
+        server.send(server.cell)
+        self._guests = True
+        return server.cell.spare
+
+    def _lacking(self, servers: Iterable[Line]) -> set[str]:
+        """The firms with a server that should be seated here and is not."""
+        missing = {
+            firm: set(members - self.table.firms[firm].away) for firm, members in self._members.items()
+        }
+        for server in servers:
+            if (seated := server.seated) and seated.firm in missing:
+                missing[seated.firm].discard(seated.number)
+        return {firm for firm, numbers in missing.items() if numbers}
+
+    def _tell(self, servers: Sequence[Line]) -> None:
+        linked = [(server, server.hello) for server in servers if server.hello]
+        guests = [(server, x) for server, x in linked if x.server not in self._members.get(x.firm, ())]
+        busy = {(hello.firm, hello.server) for server, hello in guests if server.in_use}
+        self._guests, lacking = bool(guests), self._lacking(servers)
+        for server, hello in linked:
+            firm, number = hello.firm, hello.server
+            cell = self._cell_for(hello, frozenset(other for its_firm, other in busy if its_firm == firm))
+            if self.serves_others(firm, number) and (firm, number) not in busy and firm not in lacking:
+                cell = replace(cell, released=True)
+            if cell != server.cell:
+                server.cell = cell
+                server.send(cell)
+
+    def _cell_for(self, hello: Hello, busy_guests: frozenset[int]) -> Cell:
+        """One that has no cell yet stays with us, or with everybody if there is only one."""
+        table = self.table
+        names = table.cells[0] if len(table.cells) == 1 else table.coordinators_of(hello.firm, hello.server)
+        own = frozenset(names or {self.name} & table.addresses.keys())
+        twins = self._members.get(hello.firm, frozenset()) | busy_guests
+        twins = twins - {hello.server} if hello.server in twins else frozenset()
+        cell = Cell(self.name, table.version, table.addresses, own, stale=not (self.fresh and own))
+        return replace(cell, twins=twins) if len(table.cells) > 1 else cell

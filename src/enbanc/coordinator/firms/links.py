@@ -5,12 +5,13 @@ import itertools
 import shlex
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Coroutine, Iterable
+from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any, NamedTuple, get_args
 
 import msgspec
 import structlog
 
+from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.firms.delays import with_sample
 from enbanc.coordinator.firms.directory import Directory
 from enbanc.coordinator.firms.panel import Line, Panel
@@ -23,8 +24,10 @@ from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Roster
 from enbanc.forest.errors import ProtocolError
 from enbanc.store import StoreError
+from enbanc.store.tables.registry import Heard, Seated
 from enbanc.store.tables.standing import Cap, ServerId, Tenure
 from enbanc.wire import link
+from enbanc.wire.cells import Cell
 from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.evaluation import Evaluated
 from enbanc.wire.feed import SILENCE_S, Delays, ServerState, ServerStatus
@@ -104,7 +107,8 @@ class Links:
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
-        """Of every server that has connected to any coordinator, and was not forgotten."""
+        """Of every server that has connected and was not forgotten, but for those at work in other cells."""
+        self._all_caps = self.caps
         self.tenures: dict[ServerId, Tenure] = {}
         self.elsewhere: frozenset[int] = frozenset()
         """The processes that other coordinators hear."""
@@ -150,13 +154,24 @@ class Links:
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
         panel.expect(self.caps)
+        panel.engine.assign(self.directory.shares(panel.firms))
         heard = self.left_at | {ServerId(*name): server.heard_at for name, server in self.servers.items()}
         for name in sorted(heard, key=heard.__getitem__):
             panel.backdate(name.firm, heard[name])
         for server in list(self.servers.values()):
             server.review()
 
+    def publish(self, table: Table, sound: Sequence[str]) -> None:
+        """Act on the table of cells. The `sound` coordinators of our cell get its new sessions."""
+        if self.directory.publish(table, sound, self.servers.values()):
+            self.expect(self._all_caps)
+            self.on_change()
+            for panel in self.panels.values():
+                panel.engine.assign(self.directory.shares(panel.firms))
+
     def expect(self, caps: dict[ServerId, Cap]) -> None:
+        self._all_caps = caps
+        caps = {server: cap for server, cap in caps.items() if not self.directory.serves_others(*server)}
         if caps != self.caps:
             self.caps = caps
             for panel in self.panels.values():
@@ -234,6 +249,10 @@ class Links:
         heard = (each.hello for each in self.servers.values() if each.quiet_s < _REPLACEABLE_S)
         return frozenset(hello.process for hello in heard if hello)
 
+    def heard(self) -> Heard:
+        seated = (server.seated for server in self.servers.values())
+        return Heard(self.processes(), frozenset(filter(None, seated)))
+
     def _distrust(self, firm: str) -> None:
         for panel in self.panels.values():
             if firm in panel.firms:
@@ -260,6 +279,8 @@ class Downlink(Channel[FromWorker]):
         )
         self.hello: Hello | None = None
         self.needed: frozenset[str] | None = None
+        self.cell: Cell | None = None
+        self._seated: Seated | None = None
         self.window = link_window()
         """For the bulk that it is sent. Pings are the marks."""
         self.publishers: dict[int, Publisher] = {}
@@ -296,7 +317,7 @@ class Downlink(Channel[FromWorker]):
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.set_clock(time.time() - time.monotonic())
                     panel.engine.overhear(seat, message.load, message.unread)
-                    if panel.engine.may_leave(seat):
+                    if panel.engine.may_leave(seat) and self._has_heirs():
                         self.send(MayLeave(lane))
                 self._sample()
                 self._renew()
@@ -333,7 +354,7 @@ class Downlink(Channel[FromWorker]):
             case Describe() if not self.hello and self.identity.role == Role.FIRM:
                 current = self._links.panels.get(self._links.current)
                 outline = Outline.of(current.tokenizer) if current else None
-                self.send(Description(outline, self._links.directory.listing))
+                self.send(Description(outline, self._links.directory.describe()))
                 self.close("described", flush=True)
             case Enrol(public_key) if not self._errand and self.identity.role == Role.INVITED:
                 self._run(self._enrol(public_key))
@@ -388,7 +409,8 @@ class Downlink(Channel[FromWorker]):
         if self.hello is None:
             self._links.other_versions.note(self)
             return
-        _log.warning("server left", server=f"{self.hello.firm}/{self.hello.server}", reason=reason)
+        if not self.released:
+            _log.warning("server left", server=f"{self.hello.firm}/{self.hello.server}", reason=reason)
         del self._links.servers[self.hello.firm, self.hello.server]
         self._links.left_at[ServerId(self.hello.firm, self.hello.server)] = self.heard_at
         for panel, seat in self._lanes.values():
@@ -451,7 +473,25 @@ class Downlink(Channel[FromWorker]):
         if spent:
             objections.append("this process has been in dispute, so the server must restart")
         self._object(Notice("; ".join(objections), successors, spent), hello)
+        served = (panel.roster.members[panel.seats[seat].firm] for panel, seat in self._lanes.values())
+        models = frozenset(member.model[-8:] for member in served)
+        self._seated = Seated(*name, models, hello.max_entries, hello.audits) if models else None
         links.on_change()
+
+    @property
+    def seated(self) -> Seated | None:
+        """What the table of cells needs to know of it, if it can take new sessions."""
+        able = self.quiet_s < _REPLACEABLE_S and not (self._report.load.leaving or self._report.hung)
+        return self._seated if able else None
+
+    @property
+    def in_use(self) -> bool:
+        return any(panel.engine.uses(seat) for panel, seat in self._lanes.values())
+
+    @property
+    def released(self) -> bool:
+        """Whether it serves other cells, so that the end of this link is no loss."""
+        return self.cell is not None and self.cell.released
 
     @property
     def state(self) -> ServerState:
@@ -499,7 +539,12 @@ class Downlink(Channel[FromWorker]):
             release=hello.release,
             rests=self.rests,
             twin_faults=report.twin_faults,
+            guest=self._links.directory.is_guest(hello.firm, hello.server),
         )
+
+    def _has_heirs(self) -> bool:
+        assert self.hello is not None
+        return self._links.directory.has_heirs(self.hello, self._links.servers.values())
 
     def _claim(self, offer: Offer) -> _Claim:
         assert self.hello is not None

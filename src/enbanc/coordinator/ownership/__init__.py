@@ -2,7 +2,7 @@
 
     engine's loop                 its own thread
     vitals ----> diagnosis -> note -> heartbeat -> store
-    membership <-- claims <-- succession <-- everybody's notes and leases
+    membership <-- claims <-- succession <-- the others' notes and leases
 
 A coordinator judges its own health, and says so in its note. Of the others it judges only their silence.
 """

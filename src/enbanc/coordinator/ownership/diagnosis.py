@@ -10,6 +10,7 @@ coordinator that has no sessions, that one goes on trial: it keeps half a core b
 import math
 import statistics
 from collections.abc import Collection
+from typing import TypeVar
 
 from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Hearing, Note, Reach
 from enbanc.coordinator.ownership.restraint import Restraint
@@ -24,6 +25,9 @@ _STARVED = 1 / 3
 _SLOWER, _LAGGARD, _SLIGHT_LAG_S = 1.25, 2.0, 0.02
 """Or else its pace and its lag are these multiples of the others' medians, and its lag is not slight."""
 CUT_ROUNDS = 4
+_FAR_WITNESS = 0.375
+"""What a round counts for if only other cells hear the firm. The table lends us servers before the verdict,
+and one firm's reading costs less than a move, for which every firm reads."""
 SLOW_ROUNDS = 6
 OUTPACED_ROUNDS = 20
 """Being outpaced costs less than starving, and a burst of work can look like it for a few seconds."""
@@ -33,6 +37,7 @@ _TRIAL_ROUNDS = 40
 """How long a trial outlasts more than a moment's evidence. Each new one is a chance to err."""
 _MEMORY_ROUNDS = 8
 """The most that a tally holds, for or against, and so the longest that the past can delay a verdict."""
+_Count = TypeVar("_Count", int, float)
 
 
 class Diagnosis:
@@ -42,7 +47,7 @@ class Diagnosis:
         self.restraint = Restraint()
         self.on_trial = False
         self._vitals = vitals
-        self._missed: dict[tuple[str, str], int] = {}
+        self._missed: dict[tuple[str, str], float] = {}
         """A tally for each roster and firm that is overdue here. The evidence is a witness. It goes
         below zero while nobody hears the firm, so one that returns has time to reach everybody."""
         self._unloaded: set[str] = set()
@@ -68,13 +73,13 @@ class Diagnosis:
         seated = self._vitals.echoes.get(roster, {}).get(firm) != -math.inf
         return self._missed.get((roster, firm), 0) >= CUT_ROUNDS and not (seated and self.restraint.holds)
 
-    def review(self, vitals: Vitals, others: Collection[Note], owned: set[str]) -> None:
+    def review(self, vitals: Vitals, others: Collection[Note], owned: set[str], cell: int = 0) -> None:
         """One round. `others` are fresh, and we own sessions of the `owned` rosters."""
         last = self._vitals
         if vitals.at <= last.at:  # the loop has seen nothing new
             return
         self._vitals, self._unloaded = vitals, owned - vitals.echoes.keys()
-        self._tally_links(vitals, others)
+        self._tally_links(vitals, others, cell)
         self._starved = (vitals.starved_s - last.starved_s) / (vitals.at - last.at)
         self._lag_s = self._lag_s if self._slow else vitals.lag_s
         comparable = [note for note in others if not (owned and note.idle)]
@@ -122,16 +127,22 @@ class Diagnosis:
         usual_lag_s = statistics.median(note.lag_s for note in well)
         return slower and self._lag_s >= max(_LAGGARD * usual_lag_s, _SLIGHT_LAG_S)
 
-    def _tally_links(self, vitals: Vitals, others: Collection[Note]) -> None:
+    def _tally_links(self, vitals: Vitals, others: Collection[Note], cell: int) -> None:
         missed, lag_s = {}, max(vitals.lag_s, statistics.median_low([note.lag_s for note in others] or [0]))
         for roster, echoes in vitals.echoes.items():
-            witnesses = [note.rosters[roster] for note in others if roster in note.rosters]
+            witnesses = [
+                (note.rosters[roster], note.cell == cell) for note in others if roster in note.rosters
+            ]
             for firm, echoed_at in echoes.items():
                 if vitals.polled_at - echoed_at >= _LATE_S + LAGS_ALLOWED * lag_s:
-                    heard = any(witness.hears(firm) for witness in witnesses)
-                    missed[roster, firm] = _tally(self._missed.get((roster, firm), 0), heard)
+                    near = [is_near for witness, is_near in witnesses if witness.hears(firm)]
+                    tally = self._missed.get((roster, firm), 0)
+                    if near and not any(near) and "/" not in firm:  # Other cells have other servers.
+                        missed[roster, firm] = min(tally + _FAR_WITNESS, _MEMORY_ROUNDS)
+                    else:
+                        missed[roster, firm] = _tally(tally, any(near))
         self._missed = missed
 
 
-def _tally(count: int, evidence: bool, least: int = -_MEMORY_ROUNDS, most: int = _MEMORY_ROUNDS) -> int:
+def _tally(count: _Count, evidence: bool, least: int = -_MEMORY_ROUNDS, most: int = _MEMORY_ROUNDS) -> _Count:
     return min(count + 1, most) if evidence else max(count - 1, least)

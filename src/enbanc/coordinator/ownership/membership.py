@@ -78,12 +78,13 @@ class Membership:
                 self._pulse.stop()
                 await asyncio.wait([pulsing])
 
-    def _publish(self, running: dict[str, str] | None) -> None:
-        """The firms must not rely on a list that we can no longer keep up to date."""
-        self._links.directory.publish(running, self._links.servers.values())
+    def _publish(self, found: Round) -> None:
+        self._links.publish(found.table, found.sound)
         if self._lapse:
             self._lapse.cancel()
-        self._lapse = self._loop.call_later(_LAPSE_S, self._publish, None) if running else None
+        self._lapse = self._loop.call_later(
+            _LAPSE_S, self._links.directory.lapse, self._links.servers.values()
+        )
 
     async def _report(self, found: Round) -> None:
         """Runs on the pulse's thread."""
@@ -96,8 +97,6 @@ class Membership:
         self._intake.want(found.claimed)
         self._intake.want(s for s, epoch in mine.items() if epoch > max(before.get(s, -1), now.get(s, -1)))
         self.moved.update(found.reasons)
-        self._publish(found.running)
-        self._pulse.processes, self._links.elsewhere = self._links.processes(), found.elsewhere
-        for roster in found.spans.keys() & self._links.panels.keys():
-            self._links.panels[roster].engine.keep_to(found.spans[roster])
+        self._publish(found)
+        self._pulse.heard, self._links.elsewhere = self._links.heard(), found.elsewhere
         self._held, self._inherited = self._sessions.epochs(), found.inherited

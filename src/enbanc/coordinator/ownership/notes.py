@@ -43,8 +43,8 @@ class Note(msgspec.Struct, frozen=True):
     """Whether it has sessions, and recent evidence that it is slow. Those that have none then go on trial."""
     idle: bool = False
     """Whether it had neither sessions nor a trial in the last round, so that its figures may flatter it."""
-    held: dict[str, int] = {}
-    """How many sessions of each roster it owned in its last round."""
+    cell: int = 0
+    """Its own, or its last."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

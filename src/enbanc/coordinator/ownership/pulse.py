@@ -16,14 +16,18 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
+from enbanc.coordinator.cells.steward import Steward
+from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.ownership.diagnosis import Diagnosis
+from enbanc.coordinator.ownership.lookout import Lookout
 from enbanc.coordinator.ownership.notes import Note
 from enbanc.coordinator.ownership.succession import DEAD_ROUNDS, ROUND_S, Succession
 from enbanc.coordinator.ownership.vitals import STUCK_S, Probe
 from enbanc.coordinator.repeating import repeat
 from enbanc.store import Coordinator, Store
 from enbanc.store.opening import connect
-from enbanc.wire.spans import Span
+from enbanc.store.tables.ledger import Census
+from enbanc.store.tables.registry import Heard
 
 SILENCE_S = DEAD_ROUNDS * ROUND_S
 """The others take a longer gap between heartbeats for death."""
@@ -40,10 +44,9 @@ class Round(NamedTuple):
     reasons: Counter[str]
     inherited: set[str]
     """The rosters whose sessions another coordinator would take if we drained."""
-    spans: dict[str, Span]
-    """By roster."""
-    running: dict[str, str]
-    """Where firms reach each coordinator."""
+    table: Table
+    sound: list[str]
+    """The coordinators of our cell that get new sessions."""
     elsewhere: frozenset[int]
     """The servers' processes that the others hear."""
 
@@ -56,7 +59,7 @@ class Pulse:
     ) -> None:
         self.address = self.for_firms = ""
         self.draining = False
-        self.processes: frozenset[int] = frozenset()
+        self.heard = Heard()
         self.note = Note()
         self.beat_at = -math.inf
         """When the store last accepted a heartbeat."""
@@ -70,7 +73,8 @@ class Pulse:
         self._stop, self._hurry, self._beaten = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._late = self._gap = False
         self._namesake = ""
-        self._held: dict[str, int] = {}
+        self._steward, self._lookout, self._cell = Steward(self._store.registry), Lookout(name), 0
+        self._elsewhere: frozenset[int] = frozenset()
 
     @property
     def on_trial(self) -> bool:
@@ -88,7 +92,8 @@ class Pulse:
 
     def gone(self, name: str) -> None:
         def hear() -> None:
-            if self._succession.gone(name):
+            if name in self._steward.table.addresses and self._succession.gone(name):
+                self._lookout.alarm()
                 self._hurry.set()
 
         self._soon(hear)
@@ -110,9 +115,11 @@ class Pulse:
         if time.monotonic() - self._probe.latest.at > STUCK_S:
             return
         self.note = self._diagnosis.note(self._probe.latest, time.monotonic())
-        note = replace(self.note, address=self.for_firms, held=self._held).encode()
+        note = replace(self.note, address=self.for_firms, cell=self._cell).encode()
+        ailing = self.draining or bool(self._diagnosis.complaints)
+        heard = replace(self.heard, version=self._steward.table.version, ailing=ailing)
         await self._store.registry.heartbeat(
-            self._name, self.address, draining=self.draining, note=note, processes=self.processes
+            self._name, self.address, draining=self.draining, note=note, heard=heard
         )
         now = time.monotonic()
         late, self.beat_at = now - self.beat_at > SILENCE_S, now
@@ -125,11 +132,11 @@ class Pulse:
         """After a heartbeat: see how everybody is, take our share, and wait until the engine's loop knows."""
         await self._beaten.wait()
         self._beaten.clear()
-        store, succession = self._store, self._succession
+        store, succession, steward = self._store, self._succession, self._steward
         after_gap = self._gap  # A listing from before the gap says nothing about it.
-        census = await store.ledger.census(self._name)
-        self._held = census.held
-        listed = await store.registry.peers()
+        if after_gap:
+            self._lookout.alarm()
+        census, listed, alert = await self._look()
         self._gap &= not after_gap
         others = succession.observe(listed, after_gap=after_gap)
         self._diagnose(others, set(census.held))
@@ -146,15 +153,42 @@ class Pulse:
                 _log.info("taking over", sessions=count, owner=owner, reason=reason)
                 reasons[reason] += count
         inherited = {r for r in self.note.rosters if set(succession.heirs(r, "draining")) - {self._name}}
-        spans = {roster: succession.span(roster) for roster in self.note.rosters}
-        running, elsewhere = succession.running(), succession.heard_by_others()
-        await self._report(Round(census.epochs, claimed, reasons, inherited, spans, running, elsewhere))
+        if alert:
+            self._elsewhere, members = (
+                succession.heard_by_others(),
+                succession.members(steward.table.addresses),
+            )
+            seated = frozenset().union(*{heard.seated for _, heard in members.values()})
+            await steward.review({name: address for name, (address, _) in members.items()}, seated)
+        table = steward.table
+        self._cell = self._cell if (cell := table.cell_of(self._name)) is None else cell
+        self._lookout.end_round(amiss=succession.is_amiss or steward.unsettled_rounds > 0 or cell is None)
+        sound = [] if cell is None else succession.sound(table.cells[cell])
+        await self._report(Round(census.epochs, claimed, reasons, inherited, table, sound, self._elsewhere))
         for name, beats in succession.forgotten():
             await store.registry.remove(name, beats=beats)
 
+    async def _look(self) -> tuple[Census, list[Coordinator], bool]:
+        """Our sessions, the heartbeats that we need, and whether those are all and the table is read too."""
+        store, lookout, before = self._store, self._lookout, self._steward.table
+        if not lookout.is_alert:
+            census = await store.ledger.census(
+                self._name, others=(watched := lookout.watched(before)) is None
+            )
+            lookout.see(listed := await store.registry.peers(watched), watched)
+            if not lookout.is_alert:
+                return census, listed, False
+        await self._steward.read()
+        for name in before.addresses.keys() - self._steward.table.addresses.keys():
+            if not self._succession.has_timed(name):  # Whoever took it out has.
+                self._succession.gone(name)
+        census = await store.ledger.census(self._name)
+        lookout.see(listed := await store.registry.peers(), None)
+        return census, listed, True
+
     def _diagnose(self, others: list[Note], owned: set[str]) -> None:
         ailing = bool(self._diagnosis.complaints)
-        self._diagnosis.review(self._probe.latest, others, owned)
+        self._diagnosis.review(self._probe.latest, others, owned, self._cell)
         if (complaints := self._diagnosis.complaints) and not ailing:
             _log.warning("handing sessions over", because=", ".join(complaints))
             self._hurry.set()  # only once: a hurried heartbeat shortens the silence that others are allowed

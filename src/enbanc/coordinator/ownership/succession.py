@@ -6,12 +6,12 @@ Each of us is judged by the note in the store, even by itself. So whoever is cou
 """
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Literal, NamedTuple
 
 from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Note, Reach
 from enbanc.store import Coordinator, Lease
-from enbanc.wire.spans import Span, span_of
+from enbanc.store.tables.registry import Heard
 
 ROUND_S = 0.25
 DEAD_ROUNDS = 4
@@ -44,11 +44,17 @@ class _Peer(NamedTuple):
     """The silent rounds that mean death: none if a gateway finds it gone, more with lag or an outage."""
     draining: bool
     note: Note
-    processes: frozenset[int]
+    heard: Heard
+    timed: bool = False
+    """Whether we have seen it beat. One that is new to us may have been dead for long."""
 
     @property
     def dead(self) -> bool:
         return self.silent >= self.allowed
+
+    @property
+    def is_beating(self) -> bool:
+        return self.timed and not self.silent
 
     def trouble(self, roster: str) -> Reason | None:
         """Why its sessions of this roster should move."""
@@ -95,7 +101,7 @@ class Succession:
         for row in listed:
             note = Note.decode(row.note)
             allowed = least + int(LAGS_ALLOWED * note.lag_s / ROUND_S)
-            peer = _Peer(row.beats, 0, allowed, row.draining, note, row.processes)
+            peer = _Peer(row.beats, 0, allowed, row.draining, note, row.heard, row.name in gained)
             if gained.get(row.name) == 0:
                 peer = before[row.name]._replace(silent=before[row.name].silent + rounds)
             if row.name in gone:
@@ -108,21 +114,32 @@ class Succession:
         others = (peer for name, peer in self._peers.items() if name != self._name)
         return [peer.note for peer in others if peer.silent <= 1 and not peer.dead]
 
+    @property
+    def is_amiss(self) -> bool:
+        """Whether anybody that we watch is in trouble, or may soon be."""
+        peers = self._peers.values()
+        return bool(self._gone) or any(x.silent > 1 or x.dead or x.draining or x.heard.ailing for x in peers)
+
     def heard_by_others(self) -> frozenset[int]:
         """The servers' processes."""
         others = (peer for name, peer in self._peers.items() if name != self._name and not peer.dead)
-        return frozenset().union(*{peer.processes for peer in others})
+        return frozenset().union(*{peer.heard.processes for peer in others})
 
     def gone(self, name: str) -> bool:
-        """Take a gateway's word for a death, until that coordinator beats again. True if it is news."""
+        """Take another's word for a death, until that coordinator beats again. True if it is news."""
         peer = self._peers.get(name)
-        news = name != self._name and name not in self._gone and peer is not None and not peer.dead
+        news = name != self._name and name not in self._gone and not (peer and peer.dead)
         if news:
             self._gone.add(name)
         return news
 
-    def heirs(self, roster: str, reason: Reason) -> list[str]:
+    def has_timed(self, name: str) -> bool:
+        return name in self._peers and self._peers[name].timed
+
+    def heirs(self, roster: str, reason: Reason, cell: int | None = None) -> list[str]:
         """Who shares out the sessions that leave for this reason: the fittest, if they are fit enough.
+
+        Of equals, those of the owner's `cell` do, since their servers have read the texts.
 
         Anybody is better than an owner that has gone. One that still works gives way only to a cure.
         """
@@ -132,14 +149,14 @@ class Succession:
             if hearing is None or hearing.unheard is None or trouble in ("silent", "draining"):
                 continue
             if reason in ("silent", "draining") or (hearing.reach == Reach.WHOLE and trouble != reason):
-                fitness[name] = trouble == "cut_off", trouble == "slow", hearing.reach
+                fitness[name] = trouble == "cut_off", trouble == "slow", hearing.reach, peer.note.cell != cell
         best = min(fitness.values(), default=None)
         return [name for name, each in fitness.items() if each == best]
 
-    def span(self, roster: str) -> Span:
-        """Our part of the firms' servers. Those who are in no trouble divide them."""
-        sound = {name: peer.note for name, peer in self._peers.items() if not peer.trouble(roster)}
-        return span_of(self._name, {name: note.held.get(roster, 0) for name, note in sound.items()})
+    def sound(self, names: Iterable[str]) -> list[str]:
+        """Those of them that get new sessions."""
+        peers = ((name, self._peers.get(name)) for name in names)
+        return [name for name, peer in peers if not (peer and peer.heard.ailing)]
 
     def moving(self, holdings: Iterable[Holding]) -> dict[Holding, tuple[Reason, list[str]]]:
         """Those of which we are an heir, with the reason and all heirs. Read them before the registry."""
@@ -149,7 +166,8 @@ class Succession:
             reason = self._peers[owner].trouble(roster) if owner in self._peers else "silent"
             if reason == "slow" and settling:
                 continue
-            if reason and owner != self._name and self._name in (heirs := self.heirs(roster, reason)):
+            cell = self._peers[owner].note.cell if owner in self._peers else None
+            if reason and owner != self._name and self._name in (heirs := self.heirs(roster, reason, cell)):
                 moving[owner, roster] = reason, heirs
         return moving
 
@@ -164,9 +182,16 @@ class Succession:
                     claims.append(Claim(lease, reason))
         return claims
 
-    def running(self) -> dict[str, str]:
-        """Where firms reach each of the living."""
-        return {name: peer.note.address for name, peer in self._peers.items() if not peer.dead}
+    def members(self, before: Container[str]) -> dict[str, tuple[str, Heard]]:
+        """Who belongs in the table of cells, which had those `before`, and where firms reach each.
+
+        Another may have found a death before we do, so only a heartbeat brings a coordinator back.
+        """
+        return {
+            name: (peer.note.address, peer.heard)
+            for name, peer in self._peers.items()
+            if not (peer.dead or peer.draining) and (name in before or name == self._name or peer.is_beating)
+        }
 
     def forgotten(self) -> list[tuple[str, int]]:
         """The long dead, with their last heartbeat counts."""

@@ -183,6 +183,9 @@ class Dispatch:
         held = self._links.get(self._numbered.get((self._links[link].server.firm, twin), NONE))
         return held is not None and held.works and self._note(held, Sign.ALARM)
 
+    def uses(self, link: int) -> bool:
+        return link in self._engaged
+
     def may_leave(self, link: int) -> bool:
         held = self._links[link]
         server = held.server

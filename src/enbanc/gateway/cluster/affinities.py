@@ -16,8 +16,8 @@ from enbanc.store.tables.queue import Ticket, Tier
 from enbanc.tagging.catalogue import Catalogue
 from enbanc.tagging.tags import LONG_RUN, key_of, shared_secret
 from enbanc.tuning import Tuning
+from enbanc.wire.cells import Affinity
 from enbanc.wire.reuse import IDLE_S
-from enbanc.wire.spans import Affinity
 
 _TUNING = Tuning()
 _REVIEW_S = 0.5

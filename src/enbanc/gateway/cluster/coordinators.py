@@ -20,10 +20,10 @@ from enbanc.gateway.reading.bunching import Bunching
 from enbanc.gateway.reading.hub import Hub
 from enbanc.store import Store, StoreError
 from enbanc.store.tables.standing import Cap, ServerId, StandingWatch
+from enbanc.wire.cells import Affinity
 from enbanc.wire.feed import Beat, SavedTokens
 from enbanc.wire.feeds import Feeds
 from enbanc.wire.identity.credentials import Credentials, Role
-from enbanc.wire.spans import Affinity
 from enbanc.wire.ticks import nap
 
 _POLL_S = 0.25

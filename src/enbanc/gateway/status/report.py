@@ -137,7 +137,7 @@ def _due(server: Server, sizes: Counter[int]) -> int:
 def _cell(number: int, views: list[View], roster: Roster | None, silences: Silences) -> Cell:
     firms = set(roster.firms if roster else ())
     waits_for = silences.at(views[0].status, roster.id) if roster else []
-    links = [link for view in views for link in view.servers if link.firm in firms]
+    links = [link for view in views for link in view.servers if link.firm in firms and not link.guest]
     serving = Counter((link.firm, link.server) for link in links if link.state == "serving")
     is_whole = all(serving[link.firm, link.server] == len(views) for link in links) and all(
         view.status.fit and not _lacked(view.status, roster) for view in views
@@ -161,6 +161,8 @@ def _server(number: int, links: _Links) -> Server:
     """One server, as the coordinator with the worst view of it sees it."""
     if not links:
         return Server(number=number, state="silent", detail="not connected", coordinators=0)
+    own = [(cell, link) for cell, link in links if not link.guest]
+    links = own or links
     worst = max((link for _, link in links), key=lambda x: ("serving", "silent", "refused").index(x.state))
     serving = sum(link.state == "serving" for _, link in links)
     return Server(
@@ -168,7 +170,7 @@ def _server(number: int, links: _Links) -> Server:
         state=worst.state,
         detail=worst.detail,
         coordinators=serving,
-        cells=sorted({cell for cell, _ in links}),
+        cells=sorted({cell for cell, _ in own}),
         release=worst.release,
     )
 

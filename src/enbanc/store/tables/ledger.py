@@ -44,7 +44,7 @@ class Census(msgspec.Struct, frozen=True):
     held: dict[str, int]
     """How many of those each roster has."""
     owners: set[str]
-    """Every owner of an open session, and every listed coordinator."""
+    """Every owner of an open session, and every listed coordinator, if `others` were asked for."""
 
 
 class Append(msgspec.Struct, frozen=True):
@@ -100,9 +100,9 @@ class Ledger:
         )
         return [Lease(*row) for row in rows]
 
-    async def census(self, owner: str) -> Census:
+    async def census(self, owner: str, *, others: bool = True) -> Census:
         """A failover may yet undo what it says. That costs only time, since the store fences every append."""
-        rows = await self._database.peek(_CENSUS, owner)
+        rows = await self._database.peek(_CENSUS if others else f"{_OWN} ORDER BY 4", owner)
         own = [row for row in rows if row[1] is not None]
         return Census(
             {session: epoch for session, _, epoch, _ in own},
@@ -188,13 +188,13 @@ class Ledger:
             pass
 
 
-_CENSUS = """
+_OWN = "SELECT id, roster, epoch, number FROM live WHERE owner || '' = $1 AND (owner = $1) IS TRUE"
+_CENSUS = f"""
     WITH RECURSIVE owners (name) AS (
         SELECT name FROM (SELECT name FROM coordinators UNION ALL SELECT '') AS listed UNION
         SELECT (SELECT owner FROM live WHERE owner || '' > owners.name || '' AND (owner > owners.name) IS TRUE
                 ORDER BY owner || '' LIMIT 1) FROM owners WHERE name IS NOT NULL)
-    SELECT id, roster, epoch, number FROM live WHERE owner || '' = $1 AND (owner = $1) IS TRUE
-    UNION ALL SELECT name, NULL, 0, 0 FROM owners WHERE name <> '' ORDER BY 4
+    {_OWN} UNION ALL SELECT name, NULL, 0, 0 FROM owners WHERE name <> '' ORDER BY 4
 """
 """It hops through the index from each owner to the next, and so reads one row of each other owner's.
 

@@ -3,6 +3,8 @@
 import functools
 import hashlib
 import secrets
+from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -14,7 +16,33 @@ from enbanc.wire.identity.credentials import grants_document
 CHANGE = "change/"
 _CONTENT = checked("documents", "content")
 _REWRITE_BEATS = 16
-"""Unchanged processes are written only so often, which mends any damage to them."""
+"""An unchanged `Heard` is written only so often, which mends any damage to it."""
+
+
+class Seated(NamedTuple):
+    """A server that a coordinator can give sessions to."""
+
+    firm: str
+    number: int
+    models: frozenset[str]
+    """The ends of the fingerprints of those that it serves."""
+    max_entries: int
+    audits: bool
+
+
+class Heard(msgspec.Struct, frozen=True, array_like=True):
+    """The part of a heartbeat that seldom changes, and is fetched only when it has."""
+
+    processes: frozenset[int] = frozenset()
+    """Those of the firms' servers that the coordinator hears."""
+    seated: frozenset[Seated] = frozenset()
+    version: int = 0
+    """Of its table of cells."""
+    ailing: bool = False
+    """Whether it wants sessions taken."""
+
+
+_NOTHING = Heard()
 
 
 class Coordinator(msgspec.Struct, frozen=True):
@@ -26,8 +54,9 @@ class Coordinator(msgspec.Struct, frozen=True):
     """Grows with each heartbeat. Watchers time its silence on their own clocks."""
     note: bytes = b""
     """Whatever it wants the other coordinators to know."""
-    processes: frozenset[int] = frozenset()
-    """Those of the firms' servers that it hears. Only `Registry.peers` reads them."""
+    heard: Heard = _NOTHING
+    digest: str = ""
+    """Of `heard`. Only `Registry.peers` reads these two."""
 
 
 def _digest(content: bytes) -> str:
@@ -35,15 +64,15 @@ def _digest(content: bytes) -> str:
 
 
 @functools.lru_cache(1)
-def _encoded(processes: frozenset[int]) -> tuple[bytes, str]:
-    content = msgspec.msgpack.encode(sorted(processes))
+def _encoded(heard: Heard) -> tuple[bytes, str]:
+    content = msgspec.msgpack.encode(heard)
     return content, _digest(content)
 
 
 class Registry:
     def __init__(self, database: Database) -> None:
         self._database = database
-        self._processes: dict[str, frozenset[int]] = {}
+        self._heard: dict[str, Heard] = {}
         """By digest, those that `peers` last found."""
 
     async def heartbeat(
@@ -53,7 +82,7 @@ class Registry:
         *,
         draining: bool = False,
         note: bytes = b"",
-        processes: frozenset[int] = frozenset(),
+        heard: Heard = _NOTHING,
     ) -> None:
         """Registers the coordinator if it is not listed, and counts a beat.
 
@@ -67,27 +96,30 @@ class Registry:
                         WHEN coordinators.processes_digest = $6 AND coordinators.beats % {_REWRITE_BEATS} > 0
                         THEN coordinators.processes ELSE $5 END
                 RETURNING 1""",  # A write that returns no row is followed by a second.
-            *(name, address, draining, note, *_encoded(processes)),
+            *(name, address, draining, note, *_encoded(heard)),
         )
 
-    async def peers(self) -> list[Coordinator]:
+    async def peers(self, only: Iterable[str] | None = None) -> list[Coordinator]:
         """As `coordinators`, for one whose own heartbeat has just proven that it talks to the primary.
 
-        It waits for no disk, and fetches only the processes that have changed since the last call.
+        It waits for no disk, and fetches only what has changed since the last call for everybody.
+        With `only`, it lists just those, and any other whose `heard` has so changed.
         """
-        known = dict(self._processes)
+        known, is_new = dict(self._heard), "{position}($1, processes_digest) = 0"
         rows = await self._database.peek(
-            """SELECT name, address, draining, beats, note, processes_digest,
-                      CASE WHEN {position}($1, processes_digest) = 0 THEN processes END
-               FROM coordinators ORDER BY name""",
-            " ".join(known),
+            f"""SELECT name, address, draining, beats, note, processes_digest,
+                       CASE WHEN {is_new} THEN processes END
+                FROM coordinators WHERE $2 = '' OR {{position}}($2, '|' || name || '|') > 0 OR {is_new}
+                ORDER BY name""",
+            *(" ".join(known), "".join(f"|{name}|" for name in only or ())),
         )
         for *_, digest, content in rows:
             if digest not in known and content and _digest(content) == digest:
-                known[digest] = msgspec.msgpack.decode(content, type=frozenset[int])
-        self._processes = {digest: known[digest] for *_, digest, _ in rows if digest in known}
+                known[digest] = msgspec.msgpack.decode(content, type=Heard)
+        if only is None:
+            self._heard = {digest: known[digest] for *_, digest, _ in rows if digest in known}
         return [
-            Coordinator(name, address, bool(draining), beats, note, known.get(digest, frozenset()))
+            Coordinator(name, address, bool(draining), beats, note, known.get(digest, _NOTHING), digest)
             for name, address, draining, beats, note, digest, _ in rows
         ]
 

@@ -36,7 +36,7 @@ async def survey(config: WorkerConfig, credentials: Credentials) -> Survey:
     listed = await asyncio.gather(*(surveyor.ask(Route(target)) for target in routes.listed))
     if discovers and not surveyor.descriptions:
         await asyncio.gather(*map(surveyor.seek, routes.known))
-    named = [each.coordinators.running or {} for each in surveyor.descriptions if each.coordinators]
+    named = [each.cell.running for each in surveyor.descriptions if each.cell and not each.cell.stale]
     routes.learn({name: where for each in named for name, where in each.items()})
     running = [name for name in routes.known if any(name in each for each in named)]
     if running:  # A listed address that fails may be a retired coordinator's.
@@ -69,7 +69,7 @@ class _Surveyor:
         self.descriptions.append(question.answer)
         proxy = proxy_for(address.split(route.address)[0], self._proxy)
         how = f"answers in {1000 * (time.monotonic() - began):.0f} ms{f', through {proxy}' if proxy else ''}"
-        if told := question.answer.coordinators:
+        if told := question.answer.cell:
             self._reached.setdefault(told.speaker, f"{route.address} {how}")
         return Finding(route.address, True, f"{question.identity.name} {how}")
 

@@ -81,6 +81,13 @@ class Routes:
             return [[Route(via, name)], [route for route in shared if route.address != via]]
         return [shared, [Route(own)]] if shared else [[Route(own)]]
 
+    def listed_to(self, name: str, free: Sequence[str]) -> list[Route]:
+        """For a server that keeps to its list: those of these addresses that may lead to the coordinator."""
+        running = [each for other, each in self.known.items() if other not in self._former]
+        taken = {target for each in running for target in (each.address, each.via)}
+        own = [target for target in free if target in (self.known[name].address, self.known[name].via)]
+        return [Route(target) for target in own or free if own or target not in taken]
+
     def label(self, route: Route, turn: int) -> str:
         """What a front routes by: the first part of the coordinator's own host name.
 
