@@ -6,13 +6,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.constraints.guide import Follower, Guide, Speller
+from enbanc.decoding.allowed import Allowed, restrict
 from enbanc.decoding.arrays import ASK, I32, Batch
 from enbanc.decoding.blend import EXACT, SPAN, decide, new_blend
+from enbanc.decoding.codes import UNIT
 from enbanc.decoding.full import add_row, winner
 from enbanc.decoding.nucleus import checked
 from enbanc.decoding.penalties import Penalty
 from enbanc.decoding.rule import Rule
 from enbanc.decoding.seam import first_token, has_seam, redrawn
+from enbanc.decoding.select import new_scratch
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.text import TextStream, ThoughtStream
@@ -60,6 +64,28 @@ def _from_lists(models: Sequence[Model], roster: Roster, rule: Rule, handle: int
     return choose
 
 
+def _within(models: Sequence[Model], roster: Roster, rule: Rule, handle: int, follower: Follower) -> _Choose:
+    """Under a constraint each firm rebuilds its own row, so every reconstruction blends whole rows."""
+    size, banned, units = roster.vocabulary.size, np.array(roster.vocabulary.banned, np.int32), roster.units()
+    scratch = new_scratch(size)
+
+    def choose(prefix: I32, penalty: Penalty) -> int:
+        tokens, sums = follower.guide.allowed(follower.at(prefix)), np.zeros(size, np.int64)
+        if not tokens.count:
+            raise ValueError("the constraint allows no token")
+        allowed = Allowed.of([(tokens, rule.mode, rule.k)])
+        for model, weight in zip(models, units, strict=True) if tokens.count > 1 else ():
+            restrict(
+                row := checked(model.probabilities(handle, prefix), size), allowed, 1, rule.top_p, scratch
+            )
+            add_row(sums, row, weight, banned, UNIT)
+        return (
+            winner(sums, banned, rule.key, len(prefix), rule.heat, penalty) if sums.any() else tokens.lowest
+        )
+
+    return choose
+
+
 def tokens(
     models: Sequence[Model],
     roster: Roster,
@@ -67,12 +93,16 @@ def tokens(
     settings: Settings,
     pieces: Sequence[bytes] = (),
 ) -> Iterator[int]:
-    """The `max_tokens` tokens that the rule defines after `prompt`. Only rule 3 needs their `pieces`."""
+    """The `max_tokens` tokens that the rule defines after `prompt`. Rules 3 and 4 need their `pieces`."""
     if [model.fingerprint for model in models] != [member.model for member in roster.members]:
         raise ValueError(f"these are not the models of roster {roster.id}")
     rule, handle = Rule.of(settings, roster.vocabulary.size), next(_handles)
     chooser = _from_rows if rule.mode == EXACT else _from_lists
     choose = chooser(models, roster, rule, handle)
+    if settings.constraint:
+        speller = Speller.of(pieces, roster.vocabulary.ends, roster.vocabulary.banned)
+        follower = Follower(Guide.of(settings.constraint.automaton, speller), len(prompt))
+        choose = _within(models, roster, rule, handle, follower)
 
     def after_space(prefix: I32, penalty: Penalty) -> int:
         token, redraws = first_token(choose(prefix, penalty), 0, pieces), 0

@@ -59,7 +59,7 @@ def test_a_list_is_the_head_of_the_sorted_row(shape, size, k, heat, reach, penal
     key, rng = mix(seed, 92), np.random.default_rng(seed)
     best = np.argsort(-every_score(row, key, heat))[:12]
     text = rng.permutation([*rng.choice(best, 62), *rng.integers(size, size=30)]).astype(np.int32)
-    asks = np.array([(0, 0, 80, 80, 12, k, UNIT, seed, heat, reach, *penalties, 7)], ASK)
+    asks = np.array([(0, 0, 80, 80, 12, k, UNIT, seed, heat, reach, *penalties, 7, 0)], ASK)
     lists = select_rows([row], Batch(text, asks), BANNED, size)
 
     scores = every_score(row, key, heat, Penalty(*penalties, text[7:]))
@@ -96,7 +96,7 @@ def test_a_row_that_is_no_distribution_is_refused(row):
 )
 def test_a_nucleus_is_the_shortest_head_of_the_sorted_row(shape, size, top_p, seed):
     row = shaped_row(shape, size, np.random.default_rng(seed))
-    asks = np.array([(0, 0, 7, 0, 2, size, top_p, 0, 0, 0, 0, 0, 0)], ASK)
+    asks = np.array([(0, 0, 7, 0, 2, size, top_p, 0, 0, 0, 0, 0, 0, 0)], ASK)
     lists = select_rows([row], Batch(np.zeros(9, np.int32), asks), BANNED, size)
 
     masses = every_score(row, 0, 0).astype(np.int64)

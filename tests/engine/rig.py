@@ -126,4 +126,4 @@ class Rig:
                         act(link)
 
     def expected(self, prompt, settings):
-        return list(reference.tokens(self.models, self.roster, prompt, settings))
+        return list(reference.tokens(self.models, self.roster, prompt, settings, self.models[0].pieces))

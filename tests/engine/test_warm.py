@@ -4,6 +4,7 @@ import gc
 import subprocess
 import sys
 
+from msgspec.structs import replace
 from numba.core.dispatcher import Dispatcher
 
 from enbanc.coordinator.engine.warm import warm as warm_coordinator
@@ -13,6 +14,7 @@ from enbanc.models.probe import probe
 from enbanc.models.standins import build_standins
 from enbanc.worker.scorer import warm as warm_worker
 from tests.engine.rig import Rig
+from tests.engine.test_guided import LISTS
 
 
 def loaded():
@@ -28,12 +30,13 @@ def serve():
     for model in (*models, drafter):
         probe(model)
     before = loaded()
-    rig = Rig(models=models, servers=2, drafter=drafter, max_entries=32000)
+    rig = Rig(models=models, servers=2, drafter=drafter, max_entries=32000, pieces=drafter.pieces)
     for seed, reconstruction in enumerate([*Reconstruction] * 7):
         request = Settings(
             seed=seed, max_tokens=30, k=1 + seed, top_p=0.9 ** (seed % 2), reconstruction=reconstruction
         )
         rig.engine.open(str(seed), [1, 500, 600], 0, request, 0)
+        rig.engine.open(f"guided {seed}", [1, 500, 600], 0, replace(request, constraint=LISTS), 0)
     rig.run(steps=20)
     rig.connect(0)
     rig.engine.owed_since(0)

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from enbanc.coordinator.trees import MARK, PLAN, Editor, Trees, edit, refine, sprout
-from enbanc.decoding.arrays import I32, I64, Records
+from enbanc.decoding.allowed import has
+from enbanc.decoding.arrays import I32, I64, U8, Records
 from enbanc.decoding.coarse import COARSE
 from enbanc.forest.trees import NONE, child_of
 from enbanc.forest.work import DROP
@@ -33,6 +34,8 @@ class Nodes(NamedTuple):
     guides: I32
     refusals: I32
     verdict: I32
+    allowed: I32
+    forced: I32
 
 
 class Trunks(NamedTuple):
@@ -50,6 +53,7 @@ class Trunks(NamedTuple):
     frequency: I64
     presence: I64
     prompt: I64
+    guide: I64
     tokens: I32
 
 
@@ -62,13 +66,16 @@ def child_with(nodes: Nodes, parent: int, token: int) -> int:
 
 
 @kernel
-def _add(trees: Trees, parents: I64, tokens: I64, vocabulary: int) -> I64:
+def _add(trees: Trees, parents: I64, tokens: I64, vocabulary: int, bits: U8) -> I64:
     children = np.full(len(parents), NONE)
     for index in range(len(parents)):
         parent, token = parents[index], tokens[index]
         if 0 <= parent < len(trees.nodes) and 0 <= token < vocabulary:
             node = trees.nodes[parent]
             fits = 0 < node["size"] < trees.slots[node["slot"]]["room"] - 1
+            row = trees.marks[parent]["allowed"]
+            if fits and row:
+                fits = has(bits[row], token)
             if fits and child_of(trees.nodes, parent, token) == NONE:
                 children[index] = sprout(trees, parent, token)
     return children
@@ -132,11 +139,19 @@ class DraftTrees:
             self.__trunks = slots, tokens, pinned(trunks)
         return self.__trunks[2]
 
+    @property
+    def allowed(self) -> U8 | None:
+        """Sets of tokens, by a node's `allowed`, until one is next added. None with no guided session."""
+        return _read_only(self.__editor.sets.bits) if self.__editor.forest.followers else None
+
     def add(self, parents: I64, tokens: I64) -> I64:
         """Give each parent a child with that token. Returns the children; NONE where one does not fit."""
         if len(parents) != len(tokens):
             raise ValueError("each parent needs one token")
-        return _add(self.__editor.trees(len(parents)), parents, tokens, self.__vocabulary)
+        editor = self.__editor
+        children = _add(editor.trees(len(parents)), parents, tokens, self.__vocabulary, editor.sets.bits)
+        editor.find_allowed(children)
+        return children
 
     def refine(self, nodes: I64) -> None:
         """Ask for these nodes' fine lists now, unless their coarse ones have been tried already."""

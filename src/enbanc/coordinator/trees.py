@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.constraints.guide import Follower, Guide
+from enbanc.coordinator.guides import NodeSets
 from enbanc.coordinator.verify.states import AWAITED, FOLLOW_UP, move
 from enbanc.decoding.arrays import I32, I64, Records
 from enbanc.decoding.blend import SPAN
@@ -25,6 +27,9 @@ MARK = np.dtype(
         ("news", np.int32),  # whether a list has come since a proof was last tried
         ("verdict", np.int32),  # the token, once every firm's list decides it
         ("dropped", np.float64),
+        ("allowed", np.int32),  # under a constraint, the row of its tokens in `NodeSets`; otherwise 0
+        ("lowest", np.int32),  # the first of those tokens
+        ("forced", np.int32),  # the same if it is the only one; otherwise NONE
     ]
 )
 """What the coordinator knows of a node."""
@@ -118,6 +123,7 @@ def _new_node(trees: Trees) -> int:
     mark["former"] = cursor["formers"]
     mark["born"], mark["asked_at"], mark["heard"], mark["guides"] = cursor["serial"], cursor["now"], 0, 0
     mark["news"], mark["verdict"], mark["dropped"], mark["refusals"] = 0, NONE, 0, 0
+    mark["allowed"], mark["forced"] = 0, NONE
     for cell in trees.cells[node]:
         cell["count"], cell["level"], cell["state"], cell["guided"] = -1, 0, AWAITED, 0
     return int(node)
@@ -151,6 +157,7 @@ class Editor:
         self.marks: Records = np.zeros(0, MARK)
         self.cells: Records = np.zeros((0, firms), CELL)
         self.plans: Records = np.zeros(0, PLAN)
+        self.sets = NodeSets()
         self._formers: Records = np.zeros(FORMERS, FORMER)
         self._free: I64 = np.zeros(0, np.int64)
         self._free_slots: list[int] = []
@@ -198,14 +205,27 @@ class Editor:
             self._trees = pinned(Trees(forest.nodes, forest.slots, forest.tokens, *own))
         return self._trees
 
-    def open(self, terms: Terms, prefix: I64, plan: Records) -> int:
+    def open(self, terms: Terms, prefix: I64, plan: Records, guide: Guide | None = None) -> int:
         if not self._free_slots:
             self._widen(len(self.forest.nodes), len(self.forest.slots) * 3 // 2 + 4)
         slot, root = self._free_slots.pop(), _new_node(self.trees(1))
         self.forest.open(slot, root, terms, prefix)
         self.plans[slot] = plan
         self.opened.add(slot)
+        if guide:
+            self.forest.followers[slot] = Follower(guide, terms.prompt)
+            self.find_allowed(np.array([root]))
         return slot
+
+    def find_allowed(self, new: I64) -> None:
+        """Every node of a guided session must come here before it is sent or given a child."""
+        if self.forest.followers:
+            self.sets.mark(self.forest, self.marks, new[new != NONE])
+
+    def forget_guide(self, slot: int) -> None:
+        """Its session has ended."""
+        if self.forest.followers.pop(slot, None) and not self.forest.followers:
+            self.sets, self.marks["allowed"] = NodeSets(), 0
 
     def close(self, slot: int) -> None:
         edit(self.trees(), CLOSE, self.forest.slots[slot]["root"], 0, 0)

@@ -33,6 +33,7 @@ ASK = np.dtype(
         ("frequency", np.int64),  # the penalties to rank under, in units of 1/65536
         ("presence", np.int64),
         ("prompt", np.int64),  # how many of the trunk's first tokens they do not count
+        ("allowed", np.int64),  # for `Model.select_allowed`; 0 if the position has no constraint
     ]
 )
 

@@ -17,8 +17,8 @@ _SEEDS = 2**53
 
 
 def has_seam(settings: Settings, done: int) -> bool:
-    """Whether the token after `done` written ones goes by this module."""
-    return not done and (
+    """Whether the token after `done` written ones goes by this module. A constraint has the space in it."""
+    return not (done or settings.constraint) and (
         settings.rule == SEAM_RULE or (settings.rule == CHAT_RULE and settings.space_in_prompt)
     )
 

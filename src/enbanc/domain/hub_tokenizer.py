@@ -136,7 +136,7 @@ class HubTokenizer(Tokenizer):
         self.opening = packed.opening if packed.bos is None else (packed.bos,)
         ends = (packed.eos, *packed.more_eos)
         byte_level = b'"ByteLevel"' in msgspec.json.encode(packed.tokenizer.get("decoder"))
-        self.pieces = _pieces(self._model, byte_level, (*self.opening, *ends))
+        self.pieces, self._plain_pieces = _pieces(self._model, byte_level, (*self.opening, *ends))
         names = (self._model.id_to_token(token) for token, piece in enumerate(self.pieces) if not piece)
         self.control_names = tuple(filter(None, names))
         self.vocabulary = self._vocabulary(ends)
@@ -159,6 +159,10 @@ class HubTokenizer(Tokenizer):
         )
         self._chat = _Chat(self._model, self.pieces, packed) if packed.template else None
         self.chat_format = self._chat.format if self._chat else None
+
+    @property
+    def plain_pieces(self) -> Sequence[bytes]:
+        return self._plain_pieces
 
     def _split(self, text: str) -> list[int]:
         return _ids(self._model, text)
@@ -285,7 +289,8 @@ def _ids(model: Any, text: str) -> list[int]:
     return ids
 
 
-def _pieces(model: Any, byte_level: bool, controls: Sequence[int]) -> list[bytes]:
+def _pieces(model: Any, byte_level: bool, controls: Sequence[int]) -> tuple[list[bytes], list[bytes]]:
+    """With no bytes for the `controls`, and with them."""
     names = {token: name for name, token in model.get_vocab().items()}
     spell = _byte_level_piece if byte_level else fallback_piece
     pieces = {token: spell(name) for token, name in names.items()}
@@ -294,10 +299,10 @@ def _pieces(model: Any, byte_level: bool, controls: Sequence[int]) -> list[bytes
     for token in controls:
         if token not in names:
             raise ValueError(f"it has no token {token}, which is to be BOS or EOS")
-        pieces[token] = b""
     if max(names) >= 2 * len(names):
         raise ValueError(f"its {len(names)} tokens have ids of up to {max(names)}")
-    return [pieces.get(token, b"") for token in range(max(names) + 1)]
+    plain = [pieces.get(token, b"") for token in range(max(names) + 1)]
+    return [b"" if token in controls else piece for token, piece in enumerate(plain)], plain
 
 
 def _byte_level_piece(name: str) -> bytes:

@@ -5,13 +5,14 @@ import enum
 
 import msgspec
 
+from enbanc.domain.constraints import Constraint
 from enbanc.domain.thought import Thought
 from enbanc.domain.turn import TemplateKwargs
 
 SEAM_RULE, CHAT_RULE = 3, 4
 RULES = (1, 2, SEAM_RULE, CHAT_RULE)
 """The versions of the decoding rule in docs/decoding.md. The second adds the penalties, the third a first
-token that starts with the prompt's last space, and the fourth the way in which a conversation is read."""
+token that starts with the prompt's last space, and the fourth conversations and constraints."""
 
 
 class Reconstruction(enum.StrEnum):
@@ -49,3 +50,4 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     its own first space, so that the two read as one."""
     thought: Thought | None = None
     """Set if the output may start with a thought, which is then no part of the text."""
+    constraint: Constraint | None = None

@@ -30,6 +30,12 @@ class Fed(NamedTuple):
     """The text that they released. It is never taken back."""
 
 
+def drops_space(tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings) -> bool:
+    """Whether a space at the start of the output is no part of its text."""
+    opens_text = tokenizer.leading_space and not any(tokenizer.pieces[token] for token in reversed(prompt))
+    return opens_text or settings.space_in_prompt
+
+
 class TextStream:
     """Follows one session's output tokens.
 
@@ -57,8 +63,7 @@ class TextStream:
         self._watched = self._stops + [_BLANK_LINE] * self._ends_with_clause
         self._recent = tokenizer.decode(prompt[-LAST_TOKENS:]) if self._ends_with_clause else ""
         """The text just before `_doubtful`, if the clause's end is looked for."""
-        opens_text = tokenizer.leading_space and not any(pieces[token] for token in reversed(prompt))
-        self._drop_space = opens_text or settings.space_in_prompt
+        self._drop_space = drops_space(tokenizer, prompt, settings)
         # A prompt given as tokens may end inside a character, which the output then finishes.
         self._decoder = _Decoder(INVALID_BYTES)
         self._decoder.decode(b"".join([pieces[token] for token in prompt[-_LONGEST_UNFINISHED:]]))

@@ -72,6 +72,11 @@ class Tokenizer(ABC):
 
         return HubTokenizer(blob)
 
+    @property
+    def plain_pieces(self) -> Sequence[bytes]:
+        """As `pieces`, but an ordinary token keeps its bytes even if the conventions make it a control."""
+        return self.pieces
+
     def to_bytes(self) -> bytes:
         return self._blob
 

@@ -72,8 +72,8 @@ class Lookahead:
             if guesses:
                 known = self._handles, self._vocabulary, self._passes
                 take_others(self._memory, np.frombuffer(guesses, GUESS), stronger, *known)
-        if brief.curves:
-            self._curves = np.frombuffer(brief.curves, CURVE).copy()
+        curves = np.frombuffer(brief.curves, CURVE)
+        self._curves[: len(curves)] = curves
 
     def next_pass(self) -> Pass | None:
         """None if nothing is worth guessing at until another brief comes."""

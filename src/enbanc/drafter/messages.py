@@ -9,8 +9,8 @@ from enbanc.domain.roster import Vocabulary
 
 GUESSES = 6
 """How many tokens get a chance after each prefix."""
-KINDS = 12
-"""Of sampling: three bands of temperature, with and without `top_p`, with long lists and short."""
+KINDS = 24
+"""Of sampling: three bands of temperature, with and without `top_p`, long lists and a constraint."""
 RATIOS = 64
 
 SESSION = np.dtype(
@@ -85,7 +85,7 @@ class Brief(msgspec.Struct, frozen=True, array_like=True):
     """What each of those has added to its trunk, as 32-bit numbers."""
     hints: bytes = b""
     curves: bytes = b""
-    """A `CURVE` for each kind, or none if they are as before."""
+    """A `CURVE` for each of the first kinds. The others are as before."""
     weaker: bytes = b""
     """Each `GUESS` of the first drafter, for the second. It follows them until it has made its own."""
     stronger: bytes = b""

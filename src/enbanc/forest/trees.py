@@ -8,6 +8,7 @@ side works out the node's digest for itself.
 
 import numpy as np
 
+from enbanc.constraints.guide import Follower
 from enbanc.decoding.arrays import ASK, I32, I64, Batch, Records
 from enbanc.decoding.blend import EXACT
 from enbanc.decoding.coarse import COARSE, FINE, LONGEST
@@ -169,7 +170,7 @@ def _spell(nodes: Records, slots: Records, tokens: I32, chosen: I64, branch: int
         ask["handle"], ask["trunk"], ask["trunk_size"] = slot["handle"], slot["start"], slot["size"]
         ask["branch"], ask["branch_size"], ask["k"] = branch, depth, asked(slot, node["level"])
         ask["top_p"], ask["key"], ask["heat"] = slot["top_p"], slot["key"], slot["heat"]
-        proven, ask["prompt"] = slot["reach"] > 0, slot["prompt"]
+        proven, ask["prompt"], ask["allowed"] = slot["reach"] > 0, slot["prompt"], 0
         ask["frequency"], ask["presence"] = slot["frequency"] * proven, slot["presence"] * proven
         ask["reach"] = slot["reach"] if node["level"] <= FINE else 0
         for at in range(depth - 1, -1, -1):
@@ -185,6 +186,8 @@ class Forest:
         self._trunks = Arena(np.int32)
         self._named: dict[int, list[int]] = {}
         """By node. An entry is left over from an earlier node unless this one's level is above 1."""
+        self.followers: dict[int, Follower] = {}
+        """By slot, for guided sessions. Whoever opens and closes the slots keeps this."""
 
     @property
     def tokens(self) -> I32:

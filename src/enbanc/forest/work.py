@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta
 
+from enbanc.constraints.automaton import MAX_BYTES
 from enbanc.decoding.arrays import F64, I64
 from enbanc.decoding.blend import EXACT, UNIFORM
 from enbanc.decoding.codes import UNIT
@@ -69,7 +70,9 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     presence: Annotated[int, Meta(ge=-2 * UNIT, le=2 * UNIT)] = 0
     """The penalties. A firm ranks under them only where tokens are proven."""
     prompt: Count = 0
-    """The prompt's length, if there are penalties. They count the tokens after it."""
+    """The prompt's length, if there are penalties or a constraint. They bear on the tokens after it."""
+    guide: Int64 = 0
+    """The digest of its constraint, if it has one. The firm then rounds any row that it has rebuilt."""
 
     def values(self) -> tuple[int, ...]:
         return msgspec.structs.astuple(self)
@@ -97,6 +100,14 @@ class Tagged(msgspec.Struct, frozen=True, array_like=True):
     tags: Annotated[list[Int64], Meta(max_length=2)]
     expendable: bool = False
     """Once the session has ended, a full cache drops it before the others."""
+
+
+class Guidance(msgspec.Struct, frozen=True, array_like=True):
+    """A constraint. A mirror works out its digest, and keeps it while any of its sessions has that."""
+
+    automaton: Annotated[bytes, Meta(max_length=MAX_BYTES)]
+    ends: Annotated[tuple[Count, ...], Meta(max_length=256)]
+    """The roster's tokens that end a text."""
 
 
 class FollowUp(msgspec.Struct, frozen=True, array_like=True):
@@ -144,6 +155,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     """How many serials since this mirror's last were never sent to it. Any other gap is a lost message."""
     sources: bytes = b""
     """The changes to the twin from which each slot's states are taken, which at first is `NO_SOURCE`."""
+    guides: list[Guidance] = []
+    """Those of the sessions that it opens, unless the mirror has them."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

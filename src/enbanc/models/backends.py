@@ -36,9 +36,11 @@ _BUILT_IN: dict[str, Backend] = {"ngram": NgramModel, "transformers": _transform
 
 
 def load(folder: Path) -> Model:
-    model = _backend(folder)(folder)
-    if load_tokenizer(folder).vocabulary != model.vocabulary:
+    model, tokenizer = _backend(folder)(folder), load_tokenizer(folder)
+    if tokenizer.vocabulary != model.vocabulary:
         raise ModelError(f"{folder} holds another tokenizer than the model's: copy the model again")
+    for each in model, *model.formers:
+        each.pieces = tokenizer.plain_pieces
     return model
 
 

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from enbanc.decoding.allowed import UNGUIDED, Allowed, select_allowed_rows
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, Records
 from enbanc.decoding.select import select_rows
 from enbanc.domain.roster import Vocabulary
@@ -89,6 +90,8 @@ class Model(ABC):
     """
     formers: Sequence["Model"] = ()
     """The same model under each other fingerprint that an earlier release gave it, and a roster may have."""
+    pieces: Sequence[bytes] = ()
+    """The bytes of each token, for guided sessions. They are set from its folder's tokenizer as it loads."""
 
     def by_fingerprint(self) -> dict[str, "Model"]:
         """This model under each fingerprint that a roster can know it by, the present one first."""
@@ -156,6 +159,21 @@ class Model(ABC):
         """
         return select_rows(self.rows(batch), batch, banned, self.vocabulary.size)
 
+    def select_allowed(self, batch: Batch, banned: I32, allowed: Allowed) -> Lists:
+        """As `select`, for a pass in which some positions have a constraint.
+
+        It calls only `rows`, so a back end whose own `select` knows of no constraint cannot miss one.
+        An override must give this result, bit for bit. `decoding/allowed.py` has the rule.
+        """
+        return select_allowed_rows(self.rows(batch), batch, banned, allowed, self.vocabulary.size)
+
     def score(self, batch: Batch) -> Lists:
         """`select` under the bans of `vocabulary`. A roster with other bans calls only `select`."""
         return self.select(batch, np.array(self.vocabulary.banned, np.int32))
+
+
+def score_within(model: Model, batch: Batch, allowed: Allowed) -> Lists:
+    """In one call of the model. A pass with no guided position is scored as if there were no such thing."""
+    if allowed is UNGUIDED or not batch.asks["allowed"].any():
+        return model.score(batch)
+    return model.select_allowed(batch, np.array(model.vocabulary.banned, np.int32), allowed)

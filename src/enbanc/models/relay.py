@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from enbanc.decoding.allowed import Allowed
 from enbanc.decoding.arrays import F32, I32, Batch, Lists
 from enbanc.models.base import Model, Saved, States, Stretches
 
@@ -13,7 +14,7 @@ class Relay(Model):
         self._model = model
         self.fingerprint, self.context, self.read_tokens = model.fingerprint, model.context, model.read_tokens
         self.state_bytes, self.open_tokens = model.state_bytes, model.open_tokens
-        self.vocabulary = model.vocabulary
+        self.vocabulary, self.pieces = model.vocabulary, model.pieces
 
     def _use(self) -> Model:
         """The other model, for a call in which it may compute."""
@@ -27,6 +28,9 @@ class Relay(Model):
 
     def select(self, batch: Batch, banned: I32) -> Lists:
         return self._use().select(batch, banned)
+
+    def select_allowed(self, batch: Batch, banned: I32, allowed: Allowed) -> Lists:
+        return self._use().select_allowed(batch, banned, allowed)
 
     def read(self, handle: int, prefix: I32) -> None:
         self._use().read(handle, prefix)

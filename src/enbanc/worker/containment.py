@@ -8,9 +8,10 @@ from collections.abc import Callable
 import numpy as np
 import structlog
 
+from enbanc.decoding.allowed import UNGUIDED, Allowed, lists_forbidden
 from enbanc.decoding.arrays import I32, Batch, Lists, joined
 from enbanc.decoding.proof import well_formed
-from enbanc.models.base import Model
+from enbanc.models.base import Model, score_within
 from enbanc.models.probe import probe
 from enbanc.worker.watched import unsound
 
@@ -28,14 +29,14 @@ def read(model: Model, handle: int, prefix: I32) -> None:
         forget(model, handle)
 
 
-def score(model: Model, batch: Batch) -> tuple[Lists, list[int]]:
+def score(model: Model, batch: Batch, allowed: Allowed = UNGUIDED) -> tuple[Lists, list[int]]:
     """The lists, and the positions that the model cannot score, whose lists are empty.
 
     Raises Unsound only if the model now fails on the probes too. Then the fault is this server's and no
     session's, and the sessions should go to its twin or wait for its restart.
     """
     failed: list[int] = []
-    lists = _score_part(model, batch, 0, len(batch.asks), failed)
+    lists = _score_part(model, batch, allowed, 0, len(batch.asks), failed)
     if failed:
         try:
             probe(model)
@@ -44,37 +45,42 @@ def score(model: Model, batch: Batch) -> tuple[Lists, list[int]]:
     return lists, failed
 
 
-def _score_part(model: Model, batch: Batch, start: int, end: int, failed: list[int]) -> Lists:
+def _score_part(
+    model: Model, batch: Batch, allowed: Allowed, start: int, end: int, failed: list[int]
+) -> Lists:
     """Halve the positions until each failure stands alone."""
     part = Batch(batch.tokens, batch.asks[start:end])
     if end - start == 1 and any(_continues(batch, start, earlier) for earlier in failed):
         failed.append(start)  # no session gets past the earlier one, so this list could never be used
         return _NO_LIST
     try:
-        return _checked(model, part)
+        return _checked(model, part, allowed)
     except Exception:
         if end == start:
             raise
     if end - start > 1:
         middle = (start + end) // 2
-        return joined([_score_part(model, batch, *half, failed) for half in ((start, middle), (middle, end))])
+        halves = (start, middle), (middle, end)
+        return joined([_score_part(model, batch, allowed, *half, failed) for half in halves])
     # A NaN from another draft may have spread through the cache, so only a fresh one can tell.
     handle, retried = int(part.asks[0]["handle"]), []
     forget(model, handle)
-    if attempt("score", lambda: retried.append(_checked(model, part))):
+    if attempt("score", lambda: retried.append(_checked(model, part, allowed))):
         return retried[0]
     forget(model, handle)
     failed.append(start)
     return _NO_LIST
 
 
-def _checked(model: Model, batch: Batch) -> Lists:
+def _checked(model: Model, batch: Batch, allowed: Allowed) -> Lists:
     """A coordinator drops the connection of a server that sends a malformed list."""
-    lists, vocabulary = model.score(batch), model.vocabulary
+    lists, vocabulary = score_within(model, batch, allowed), model.vocabulary
     if not well_formed(lists, vocabulary.size, np.array(vocabulary.banned, np.int32)):
         raise ValueError("a list is not part of a distribution")
     if (np.diff(lists.ends) > batch.asks["k"]).any():
         raise ValueError("a list is longer than was asked for")
+    if allowed is not UNGUIDED and lists_forbidden(lists, batch.asks, allowed):
+        raise ValueError("a list has a token that its constraint forbids")
     return lists
 
 

@@ -4,17 +4,20 @@ The cap has two parts. The lists of one position are all heads of one ranking, s
 asked for, they disclose no more than the longest does, and nothing need be remembered. Tokens that a
 follow-up names beyond the list come out of a reserve, and those are remembered.
 
-A session here is its seed and settings, which an audit of it shares. A coordinator that invents sessions
-can still learn more, but pays a scored position for each `max_entries` tokens.
+A session here is its seed, settings and constraint, which an audit of it shares. A coordinator that invents
+sessions can still learn more, but pays a scored position for each `max_entries` tokens.
 """
 
 import hashlib
+import itertools
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.constraints.passes import Guided
+from enbanc.decoding.allowed import UNGUIDED, Allowed
 from enbanc.decoding.arrays import F64, I32, I64, Batch, Lists, Records, joined
 from enbanc.decoding.blend import EXACT, UNIFORM, missing_mass, rebuilding, rebuilt_mass
 from enbanc.decoding.noise import mix
@@ -22,7 +25,7 @@ from enbanc.decoding.penalties import drop, dropped_boost
 from enbanc.decoding.select import count_output
 from enbanc.forest.scores import CAPPED, MODEL_FAILED, REMARK
 from enbanc.forest.trees import Forest
-from enbanc.jit import kernel
+from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
 from enbanc.worker import containment
 
@@ -32,7 +35,7 @@ _REMEMBERED = 1 << 16
 """The positions whose named tokens are remembered, newest first. Honest use adds one in some thousands."""
 _ROWS_AT_ONCE = 32
 """Bounds memory, since a whole row takes eight bytes for each token of the vocabulary."""
-_SETTINGS = "k", "top_p", "key", "heat", "rebuild", "top_k", "frequency", "presence", "prompt"
+_SETTINGS = "k", "top_p", "key", "heat", "rebuild", "top_k", "frequency", "presence", "prompt", "guide"
 """The terms that an audit has in common with its session."""
 
 
@@ -44,6 +47,10 @@ class _Special(NamedTuple):
     named: list[int]
     cap: int
 
+    @property
+    def rebuilt(self) -> bool:
+        return bool(_is_rebuilt_here.py_func(self.slot))  # type: ignore[attr-defined]
+
 
 class Questions(NamedTuple):
     """Some nodes' questions, cut down to the caps. They share nothing that later edits change."""
@@ -51,24 +58,46 @@ class Questions(NamedTuple):
     batch: Batch
     withheld: I64
     specials: list[_Special]
+    guided: Sequence[Guided] = ()
+
+
+@lean_kernel
+def _is_rebuilt_here(slot: np.void) -> bool:
+    """Under a constraint, the model's list is of the rebuilt row already."""
+    return bool(slot["rebuild"] != EXACT and not slot["guide"])
 
 
 @kernel
 def _cut_to_caps(
     nodes: Records, slots: Records, chosen: I64, caps: I64, size: int, asks: Records
-) -> tuple[I64, I64]:
-    """Shorten the lists that are asked for. Returns the places to withhold, and the special ones."""
+) -> tuple[I64, I64, bool]:
+    """Shorten the lists that are asked for.
+
+    Returns the places to withhold, the special ones, and whether any has a constraint.
+    """
+    any_guided = False
     withheld, special = np.zeros(len(chosen), np.bool_), np.zeros(len(chosen), np.bool_)
     for place in range(len(chosen)):
         node, ask = nodes[chosen[place]], asks[place]
         slot = slots[node["slot"]]
-        cap = caps[slot["audit"]]
+        cap, any_guided = caps[int(slot["guide"] != 0), slot["audit"]], any_guided or slot["guide"] != 0
         if cap and slot["reach"]:
             ask["k"] = min(ask["k"], cap if cap >= size else cap - cap // _RESERVED_ONE_IN)
-            special[place] = node["level"] > 1 or slot["rebuild"] != EXACT
+            special[place] = node["level"] > 1 or _is_rebuilt_here(slot)
         elif ask["k"] > cap:
             withheld[place], ask["k"] = True, 1  # the model still reads the position, for its cache
-    return np.flatnonzero(withheld), np.flatnonzero(special)
+    return np.flatnonzero(withheld), np.flatnonzero(special), any_guided
+
+
+def _guided(forest: Forest, chosen: I64) -> list[Guided]:
+    of_places, found = forest.nodes["slot"][chosen], []
+    starts = np.flatnonzero(np.diff(of_places, prepend=-1))
+    terms = forest.slots[of_places[starts]][["guide", "rebuild", "top_k"]].tolist()
+    runs = itertools.pairwise([*starts.tolist(), len(chosen)])
+    for slot, run, (guide, rebuild, top_k) in zip(of_places[starts].tolist(), runs, terms, strict=True):
+        if guide:
+            found.append(Guided(range(*run), forest.followers.get(slot), rebuild, top_k))
+    return found
 
 
 def reserve(cap: int, size: int) -> int:
@@ -77,41 +106,47 @@ def reserve(cap: int, size: int) -> int:
 
 
 class Disclosure:
-    def __init__(self, *, max_entries: int, audits: bool) -> None:
-        self._caps = np.array([max_entries, max_entries if audits else 0])
+    def __init__(self, *, max_entries: int, audits: bool, guided_entries: int | None = None) -> None:
+        """`guided_entries` is a lower cap for sessions with a constraint. At 0 they are refused."""
+        guided = max_entries if guided_entries is None else min(guided_entries, max_entries)
+        self._caps = np.outer([max_entries, guided], [1, audits])
         self._named: OrderedDict[tuple[str, bytes], set[int]] = OrderedDict()
         """For a model and a position, the tokens that its reserve has gone to."""
 
     def questions(self, forest: Forest, chosen: I64, size: int) -> Questions:
         """`size` is the vocabulary's."""
         batch = forest.batch(chosen)
-        withheld, special = _cut_to_caps(forest.nodes, forest.slots, chosen, self._caps, size, batch.asks)
+        withheld, special, any_guided = _cut_to_caps(
+            forest.nodes, forest.slots, chosen, self._caps, size, batch.asks
+        )
         specials = []
         for place in special.tolist():
             node = forest.nodes[chosen[place]]
             slot, named = forest.slots[node["slot"]].copy(), forest.named(chosen[place])
-            specials.append(_Special(place, slot, named, int(self._caps[slot["audit"]])))
-        return Questions(batch, withheld, specials)
+            specials.append(
+                _Special(place, slot, named, int(self._caps[int(slot["guide"] != 0), slot["audit"]]))
+            )
+        return Questions(batch, withheld, specials, _guided(forest, chosen) if any_guided else ())
 
     def answer(
-        self, model: Model, questions: Questions, lists: Lists, failed: list[int]
+        self, model: Model, questions: Questions, lists: Lists, failed: list[int], allowed: Allowed = UNGUIDED
     ) -> tuple[Lists, Records]:
         """From what the model gave for their batch: a list and a remark for each position."""
-        batch, withheld, specials = questions
+        batch, withheld, specials, _ = questions
         remarks = np.zeros(len(batch.asks), REMARK)
         if not (failed or specials or len(withheld)):
             return lists, remarks
         remarks["outcome"][failed], remarks["outcome"][withheld] = MODEL_FAILED, CAPPED
-        changed = dict.fromkeys(withheld.tolist(), _one(np.zeros(0, np.int64), 0))
+        changed = dict.fromkeys([*withheld.tolist(), *failed], _one(np.zeros(0, np.int64), 0))
         wanting = [each for each in specials if each.place not in failed and _needs_row(each, lists)]
-        for special, row in _rows(model, batch, wanting):
+        for special, row in _rows(model, batch, wanting, allowed):
             place, listed = special.place, _part(lists, special.place)
             if row is None:
                 remarks["outcome"][place], changed[place] = MODEL_FAILED, _one(np.zeros(0, np.int64), 0)
                 continue
             codes = np.zeros(model.vocabulary.size, np.int64)
             codes[_entries(row) >> 16] = _entries(row) & 0xFFFF
-            if special.slot["rebuild"] != EXACT:
+            if special.rebuilt:
                 missing = missing_mass(_entries(row)) if row.cutoffs[0] else 0
                 listed = _rebuilt_list(model, codes, missing, special.slot, batch, place)
                 remarks["missing"][place] = missing
@@ -146,7 +181,7 @@ def _position(batch: Batch, special: _Special) -> bytes:
 def _needs_row(special: _Special, lists: Lists) -> bool:
     listed = _part(lists, special.place)
     unanswered = listed.cutoffs[0] and _beyond(special.named, _entries(listed) >> 16)
-    return bool(special.slot["rebuild"] != EXACT or unanswered)
+    return bool(special.rebuilt or unanswered)
 
 
 def _beyond(named: list[int], listed: I64) -> list[int]:
@@ -154,14 +189,16 @@ def _beyond(named: list[int], listed: I64) -> list[int]:
     return [token for token in named if token not in known]
 
 
-def _rows(model: Model, batch: Batch, specials: list[_Special]) -> Iterator[tuple[_Special, Lists | None]]:
+def _rows(
+    model: Model, batch: Batch, specials: list[_Special], allowed: Allowed
+) -> Iterator[tuple[_Special, Lists | None]]:
     """Each position's whole row, or the top K that it is rebuilt from; None if the model failed."""
     for first in range(0, len(specials), _ROWS_AT_ONCE):
         some = specials[first : first + _ROWS_AT_ONCE]
         asks = batch.asks[[special.place for special in some]]
-        asks["k"] = [special.slot["top_k"] or model.vocabulary.size for special in some]
+        asks["k"] = [special.slot["top_k"] if special.rebuilt else model.vocabulary.size for special in some]
         asks["heat"] = asks["reach"] = asks["frequency"] = asks["presence"] = 0
-        rows, failed = containment.score(model, Batch(batch.tokens, asks))
+        rows, failed = containment.score(model, Batch(batch.tokens, asks), allowed)
         for index, special in enumerate(some):
             yield special, None if index in failed else _part(rows, index)
 

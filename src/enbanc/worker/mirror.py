@@ -22,6 +22,7 @@ from enbanc.models.base import Model
 from enbanc.wire.leases import DRAFTS
 from enbanc.worker.effort import Effort
 from enbanc.worker.fine_lists import FineLists, any_unrefined
+from enbanc.worker.guiding import follow_guides
 from enbanc.worker.twins.books import BLANK, BOOK
 
 COPY, IDLE, READING, WRITING = range(4)
@@ -217,6 +218,7 @@ class Mirror:
         self.forest.edit(edits)
         if kept is not None:  # A draft that was scored before its text was parked is no longer read.
             self.forest.slots["read"][self.parked] = kept
+        follow_guides(self.forest, work, self.model)
         for question in work.follow_ups:
             self._check(max(question.named, default=0))
             self.forest.follow_up(question)

@@ -4,6 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from enbanc.constraints.passes import Rules
+from enbanc.decoding.allowed import Allowed
 from enbanc.decoding.arrays import I32, I64, Lists, Records, joined
 from enbanc.decoding.batches import merged, split
 from enbanc.decoding.coarse import coarsened
@@ -50,12 +52,12 @@ def _calls(shares: list[Share]) -> list[list[int]]:
     return [members for *_, members in groups]
 
 
-def _score(shares: list[Share]) -> list[tuple[Lists, list[int]]]:
+def _score(shares: list[Share], allowed: Allowed) -> list[tuple[Lists, list[int]]]:
     """Each share's lists and failed positions. A call of a model is a pass, so coordinators share one."""
     scored: dict[int, tuple[Lists, list[int]]] = {}
     for members in _calls(shares):
         model, batches = shares[members[0]].mirror.model, [shares[at].questions.batch for at in members]
-        lists, failed = containment.score(model, merged(batches) if len(batches) > 1 else batches[0])
+        lists, failed = containment.score(model, merged(batches) if batches[1:] else batches[0], allowed)
         counts, start = [len(batch.asks) for batch in batches], 0
         for at, count, own in zip(members, counts, split(lists, counts), strict=True):
             scored[at] = own, [place - start for place in failed if 0 <= place - start < count]
@@ -103,10 +105,14 @@ class Pass:
         run_chores(self.chores)
         for model, handle, prefix in self.reads:
             containment.read(model, handle, prefix)
-        answers = []
-        for share, scored in zip(self.shares, _score(self.shares), strict=True):
+        answers, rules = [], Rules()
+        barred = [rules.add(share.questions.batch, share.questions.guided) for share in self.shares]
+        scored = _score(self.shares, allowed := rules.allowed())
+        for share, (lists, failed), its_barred in zip(self.shares, scored, barred, strict=True):
             feed, mirror, head, (nodes, digests, levels), questions = share
-            lists, remarks = self.disclosure.answer(mirror.model, questions, *scored)
+            lists, remarks = self.disclosure.answer(
+                mirror.model, questions, lists, failed + its_barred, allowed
+            )
             self._fine.append((lists, remarks))
             lists, levels = coarsened(*lists, questions.batch.asks, levels)
             payload = encode(head, Columns(nodes, seal_of(nodes, digests), levels, lists, remarks))

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.decoding.allowed import Allowed
 from enbanc.decoding.arrays import F32, I32, Batch, Lists, joined
 from enbanc.models.base import Model, Saved, States, Stretches
 from enbanc.worker import containment
@@ -152,7 +153,7 @@ class Pooled(Model):
         self._model, self._pool = model, pool
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
         self.read_tokens, self.state_bytes = model.read_tokens, model.state_bytes
-        self.open_tokens = pool.tokens
+        self.open_tokens, self.pieces = pool.tokens, model.pieces
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         self._pool.hold({handle: prefix})
@@ -165,6 +166,9 @@ class Pooled(Model):
     def select(self, batch: Batch, banned: I32) -> Lists:
         lists = [self._model.select(part, banned) for part in self._pool.parts(batch)]
         return lists[0] if len(lists) == 1 else joined(lists)
+
+    def select_allowed(self, batch: Batch, banned: I32, allowed: Allowed) -> Lists:
+        return joined([self._model.select_allowed(part, banned, allowed) for part in self._pool.parts(batch)])
 
     def score(self, batch: Batch) -> Lists:
         lists = [self._model.score(part) for part in self._pool.parts(batch)]

@@ -17,7 +17,7 @@ from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Load
-from enbanc.worker import meter
+from enbanc.worker import guiding, meter
 from enbanc.worker.batcher import Batcher
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
@@ -36,6 +36,7 @@ class Scorer:
         *,
         max_entries: int,
         audits: bool,
+        guided_entries: int | None = None,
         caches: Caches | None = None,
         tuning: Tuning | None = None,
         probed: bool = False,
@@ -50,7 +51,7 @@ class Scorer:
         )
         self.exchange = Exchange(self._mirrors, self._tuning)
         self._gathering = Gathering()
-        disclosure = Disclosure(max_entries=max_entries, audits=audits)
+        disclosure = Disclosure(max_entries=max_entries, audits=audits, guided_entries=guided_entries)
         self.batcher = Batcher(self._mirrors, self.caches, disclosure, self._tuning)
         self.batcher.probed = probed
 
@@ -192,6 +193,7 @@ def warm() -> None:
     forest.open(0, 0, Terms(0, 2, 1, 0, 0, 0, 1, 0, rebuild=UNIFORM, top_k=1), np.zeros(1, np.int64))
     books.warm(forest.slots, forest.tokens)
     meter.warm()
+    guiding.warm()
     digest_of(forest.tokens[:1])
     Mirror(FlatModel(), 0, 0).ready(1)
     scorer = Scorer(max_entries=1, audits=False)

@@ -34,7 +34,7 @@ def read_ahead(model: Model, start: I64) -> None:
 def give_testimony(model: Model, summons: Summons) -> Testimony:
     """The row is listed whole twice: under the session's own terms, and with no `top_p` to cut it."""
     prefix, served, digest = disputed_text(model, summons), with_bans(model, summons.banned), hashlib.sha256()
-    terms = replace(summons.terms, handle=_HANDLE, k=model.vocabulary.size, room=len(prefix) + 1)
+    terms = replace(summons.terms, handle=_HANDLE, k=model.vocabulary.size, room=len(prefix) + 1, guide=0)
     forest = Forest()
     forest.widen(2, 2)
     forest.open(0, 0, terms, prefix)

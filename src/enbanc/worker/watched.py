@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 import structlog
 
+from enbanc.decoding.allowed import Allowed
 from enbanc.decoding.arrays import I32, Batch, Lists, joined
 from enbanc.decoding.batches import merged, split
 from enbanc.models.base import Model, States, Stretches
@@ -83,6 +84,10 @@ class Watched(Relay):
 
     def select(self, batch: Batch, banned: I32) -> Lists:
         return self._lists(batch, banned.tobytes(), lambda each: self._model.select(each, banned))
+
+    def select_allowed(self, batch: Batch, banned: I32, allowed: Allowed) -> Lists:
+        bans = None if tuple(banned.tolist()) == self.vocabulary.banned else banned.tobytes()
+        return self._lists(batch, bans, lambda each: self._model.select_allowed(each, banned, allowed))
 
     def score(self, batch: Batch) -> Lists:
         return self._lists(batch, None, self._model.score)

@@ -6,6 +6,7 @@ from collections.abc import Iterable, KeysView, Mapping, Sequence
 
 import numpy as np
 
+from enbanc.constraints.guide import Speller
 from enbanc.coordinator.draft_trees import DraftTrees
 from enbanc.coordinator.placement.admission import Admission
 from enbanc.coordinator.placement.carrier import Carrier
@@ -25,7 +26,7 @@ from enbanc.coordinator.verify.events import Decided, Dispute, Evidence, Halted,
 from enbanc.coordinator.verify.latecomers import Latecomers
 from enbanc.coordinator.verify.servers import Caps, Server, caps_of
 from enbanc.coordinator.verify.states import LISTED
-from enbanc.coordinator.verify.terms import arrive, with_proofs
+from enbanc.coordinator.verify.terms import arrive, under_constraint, with_proofs
 from enbanc.coordinator.verify.verdicts import Verdicts
 from enbanc.decoding.arrays import I64, Flags, token_array
 from enbanc.decoding.rule import Rule
@@ -74,7 +75,7 @@ class Engine:
         tuning: Tuning | None = None,
         pieces: Sequence[bytes] = (),
     ) -> None:
-        """Only sessions under rule 3 need the tokens' `pieces`."""
+        """Only sessions under rule 3 or a constraint need the tokens' `pieces`."""
         self.counters = Counter(dict.fromkeys(COUNTERS, 0))
         self._roster, self._pieces = roster, pieces
         self._editor = Editor(len(roster.members))
@@ -426,6 +427,10 @@ class Engine:
         rule, tokens = Rule.of(settings, self._roster.vocabulary.size), token_array(entry.tokens)
         arrival = arrive(entry.session, tokens, done, settings.max_tokens, rule, audit=entry.audit)
         entry.arrival = with_proofs(arrival) if entry.needs_proofs else arrival
+        if settings.constraint:
+            vocabulary = self._roster.vocabulary
+            speller = Speller.of(self._pieces, vocabulary.ends, vocabulary.banned)
+            entry.arrival = under_constraint(arrival, settings.constraint.automaton, speller)
 
     def _seat(self, now: float) -> None:
         for entry, room in self._admission.admit(now):
@@ -453,6 +458,7 @@ class Engine:
         self._policy.release(slot)
         if self._editor.forest.slots[slot]["size"]:
             self._editor.close(slot)
+        self._editor.forget_guide(slot)
 
     def _advance(self, now: float) -> list[Decided]:
         decided, nodes = self._verdicts.advance(self._names)

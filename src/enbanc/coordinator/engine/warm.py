@@ -5,10 +5,12 @@ import itertools
 import msgspec
 import numpy as np
 
+from enbanc.constraints.guide import ANYTHING
 from enbanc.coordinator.engine.core import Engine
 from enbanc.coordinator.policy import POLICIES
 from enbanc.coordinator.policy.drafting import Drafter
 from enbanc.coordinator.timing import charging
+from enbanc.domain.constraints import Constraint
 from enbanc.domain.roster import Member, Roster
 from enbanc.domain.settings import Settings
 from enbanc.drafter.messages import GUESS, Cost, Guesses, Hello
@@ -28,7 +30,7 @@ def warm(second_drafter: bool = False) -> None:
     remote = Remote(Hello(model.fingerprint, model.vocabulary, model.context, Cost(1, 1)), lambda _: None)
     drafters: list[Drafter] = [model, remote]
     for policy, drafter in itertools.product(POLICIES, drafters):
-        engine = Engine(roster, drafter, policy=policy)
+        engine = Engine(roster, drafter, policy=policy, pieces=[b"", b"", b"a", b"b"])
         if second_drafter:
             engine.use_second_drafter(remote)
         remote.receive(msgspec.msgpack.encode(Guesses(0, np.ones(1, GUESS).tobytes())))
@@ -36,6 +38,8 @@ def warm(second_drafter: bool = False) -> None:
         engine.attach(0, 0, 0, max_entries=64, audits=False)
         engine.limit(0, 1000)
         engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
+        guided = Settings(seed=0, max_tokens=4, constraint=Constraint(automaton=ANYTHING))
+        engine.open("guided", [1], 0, guided, 0)
         ((_, payload),) = engine.step(0).sends
         engine.receive(0, _first_answer(model, Work.decode(payload)), 0)
         engine.owed_since(0)
@@ -48,7 +52,7 @@ def warm(second_drafter: bool = False) -> None:
 
 
 def _first_answer(model: FlatModel, snapshot: Work) -> bytes:
-    forest, (opening,) = Forest(), snapshot.opens
+    forest, opening = Forest(), snapshot.opens[0]
     forest.widen(snapshot.nodes, snapshot.slots)
     forest.open(opening.slot, opening.root, opening.terms, varint.unpack(opening.prefix))
     root = np.array([opening.root])

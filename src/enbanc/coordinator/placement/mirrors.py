@@ -21,6 +21,7 @@ from enbanc.forest.work import (
     REFINE,
     STAND_IN,
     FollowUp,
+    Guidance,
     Open,
     Tagged,
     Work,
@@ -151,6 +152,7 @@ class Updates:
         compared = np.frombuffer(order.compared.ljust(len(slots), b"\0"), np.uint8)
         price = order.price if len(self._worth) == len(nodes) else 0.0
         retagged = [slot for slot in self._retagged if roots[slot] != NONE]
+        held = set(slots["guide"][roots != NONE].tolist()) if forest.followers else set()
         edits, has, opened = _update(
             nodes, slots, editor.journal, had, roots, roles, compared, self._worth, price
         )
@@ -161,7 +163,20 @@ class Updates:
         ]
         opens = [self._opening(slot) for slot in opened.tolist()]
         tags = [self._tags[slot] for slot in (*retagged, *opened.tolist()) if slot in self._tags]
-        work = Work(editor.serial, None, len(nodes), len(slots), opens, follow_ups=follow_ups, tags=tags)
+        lacking = {
+            forest.followers[x.slot].guide for x in opens if x.terms.guide and x.terms.guide not in held
+        }
+        guides = [Guidance(guide.packed, guide.speller.ends) for guide in lacking]
+        work = Work(
+            editor.serial,
+            None,
+            len(nodes),
+            len(slots),
+            opens,
+            follow_ups=follow_ups,
+            tags=tags,
+            guides=guides,
+        )
         return Update(Contents(has.tobytes(), (roots + 1).tobytes()), order, edits.copy(), work)
 
     def _opening(self, slot: int) -> Open:

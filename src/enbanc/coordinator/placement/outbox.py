@@ -48,6 +48,7 @@ class Outbox:
                     awaited=asks and ends,
                     urgencies=urgencies * ends,
                     tags=first.tags,
+                    guides=first.guides,
                     skipped=skipped,
                     sources=pack_changes(self._sources, order.sources, NO_SOURCE),
                 )

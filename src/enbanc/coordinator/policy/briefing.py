@@ -4,6 +4,7 @@ import numpy as np
 
 from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.coordinator.policy.evidence import Evidence, fold_guesses, kind_of
+from enbanc.coordinator.policy.guiding import take_if_sure
 from enbanc.coordinator.policy.odds import Odds, weigh
 from enbanc.decoding.arrays import I32, I64, Lists, Records
 from enbanc.drafter.messages import GUESSES, HINT, SESSION
@@ -47,7 +48,7 @@ def new_hints(nodes: Nodes, trunks: Trunks, evidence: Evidence, odds: Odds, shap
     for node in np.flatnonzero(nodes.size):
         belief, slot = evidence.beliefs[node], nodes.slot[node]
         if belief["untold"] and belief["born"] == nodes.born[node] and shapes[slot]["longest_run"]:
-            if belief["stale"] and nodes.verdict[node] < 0:
+            if belief["stale"] and max(nodes.verdict[node], nodes.forced[node]) < 0:
                 weigh(evidence, odds, int(node), False)
             hint, belief["untold"], count = hints[count], 0, count + 1
             hint["digest"], hint["handle"] = belief["digest"], trunks.handle[slot]
@@ -56,9 +57,7 @@ def new_hints(nodes: Nodes, trunks: Trunks, evidence: Evidence, odds: Odds, shap
                     belief["guesses"][rank],
                     belief["chances"][rank],
                 )
-            if nodes.verdict[node] >= 0:
-                hint["chances"][:] = 0
-                hint["guesses"][0], hint["chances"][0] = nodes.verdict[node], 1
+            take_if_sure(nodes, int(node), hint)
     return hints[:count]
 
 

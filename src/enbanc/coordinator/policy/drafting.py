@@ -13,12 +13,13 @@ from enbanc.coordinator.policy.close_calls import close_calls
 from enbanc.coordinator.policy.copying import Indexes
 from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses, widened
 from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, survey
+from enbanc.coordinator.policy.guiding import only_allowed
 from enbanc.coordinator.policy.odds import curves, learn, new_odds
 from enbanc.coordinator.policy.questions import questions
 from enbanc.coordinator.verify.answers import Taken
 from enbanc.decoding.arrays import F32, I64, Lists, Records
 from enbanc.drafter.guard import Guarded, no_guesses
-from enbanc.drafter.messages import GUESSES, SESSION, Brief
+from enbanc.drafter.messages import GUESSES, KINDS, SESSION, Brief
 from enbanc.drafter.remote import Remote
 from enbanc.forest.arena import Runs, grown
 from enbanc.forest.trees import NONE
@@ -119,7 +120,7 @@ class Drafts:
         self._guessed, nodes = remote.guessed, self._trees.nodes
         self._counters["drafter_positions"] += remote.take_count()
         waiting = unguessed(nodes, self._evidence)
-        found = fold_late_guesses(self._evidence, waiting, remote.lists(nodes.digest[waiting]))
+        found = fold_late_guesses(self._evidence, waiting, self._guesses(waiting, GUESSES))
         self._has_changed |= found or self._checker is not None
         return found
 
@@ -151,7 +152,8 @@ class Drafts:
         self._has_changed = False
 
     def _curves(self, second: bool) -> bytes:
-        return curves(self._odds, second).tobytes() if self._has_grown else b""
+        kinds = KINDS // 2 if self._trees.allowed is None else KINDS
+        return curves(self._odds, second)[:kinds].tobytes() if self._has_grown else b""
 
     def grow(self) -> None:
         """Drop the drafts that have become unlikely, and add all that reach their bars."""
@@ -189,7 +191,7 @@ class Drafts:
             ):
                 break
             tokens = take_guesses(trees.nodes, trees.trunks, self._evidence, tips, self._guesses(tips, 1))
-            tips = trees.add(tips, tokens)
+            tips = trees.add(tips, np.maximum(tokens, trees.nodes.forced[tips]))
             tips = tips[tips != NONE]
 
     @property
@@ -208,6 +210,10 @@ class Drafts:
         return adopt(trees.nodes, trees.trunks, self._evidence, self.shapes, new, likely)
 
     def _guesses(self, tips: I64, guesses: int) -> Lists:
+        lists, allowed = self._drafted(tips, guesses), self._trees.allowed
+        return lists if allowed is None else only_allowed(self._trees.nodes, allowed, tips, lists)
+
+    def _drafted(self, tips: I64, guesses: int) -> Lists:
         if self._drafter is None:
             return no_guesses(len(tips))
         nodes, trunks = self._trees.nodes, self._trees.trunks

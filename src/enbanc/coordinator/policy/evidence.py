@@ -75,7 +75,8 @@ def widened(evidence: Evidence, nodes: int) -> Evidence:
 @inline_kernel
 def kind_of(trunks: Trunks, slot: int) -> int:
     heat, cut, short = trunks.heat[slot], trunks.top_p[slot] < UNIT, trunks.k[slot] < _SHORT_LIST
-    return int(heat > 0.55 * UNIT) + int(heat > 0.9 * UNIT) + 3 * int(cut) + 6 * int(short)
+    band = int(heat > 0.55 * UNIT) + int(heat > 0.9 * UNIT)
+    return band + 3 * int(cut) + 6 * int(short) + 12 * int(trunks.guide[slot] != 0)
 
 
 @inline_kernel
@@ -87,7 +88,7 @@ def belief_of(nodes: Nodes, trunks: Trunks, evidence: Evidence, node: int) -> np
         belief["heat"], belief["kind"] = trunks.heat[slot], kind_of(trunks, slot)
         belief["born"], belief["missing"], belief["guess"] = nodes.born[node], 1, NONE
         belief["weighings"] = belief["stale"] = belief["run"] = 0
-        belief["untold"], belief["copied"], belief["copy_cell"] = 0, UNSEEN, NONE
+        belief["untold"], belief["copied"], belief["copy_cell"] = nodes.forced[node] != NONE, UNSEEN, NONE
         for place in range(CANDIDATES):
             evidence.tokens[node, place] = NONE
             for row in range(ROWS):

@@ -10,6 +10,7 @@ import numpy as np
 from enbanc.coordinator.draft_trees import Nodes, Trunks, child_with
 from enbanc.coordinator.policy.copying import Search, find_copy
 from enbanc.coordinator.policy.evidence import Evidence, belief_of, fold_guesses
+from enbanc.coordinator.policy.guiding import take_if_sure
 from enbanc.coordinator.policy.odds import Odds, weigh
 from enbanc.decoding.arrays import F32, I64, Lists, Records
 from enbanc.drafter.messages import GUESSES
@@ -92,10 +93,7 @@ def survey(
         while depth:
             depth, kept, node = depth - 1, kept + 1, stack[depth - 1]
             belief = evidence.beliefs[node]
-            if nodes.verdict[node] >= 0:
-                belief["chances"][:], belief["guesses"][:] = 0, NONE
-                belief["chances"][0], belief["guesses"][0] = 1, nodes.verdict[node]
-            elif belief["stale"]:
+            if not take_if_sure(nodes, node, belief) and belief["stale"]:
                 weigh(evidence, odds, node, True)
             child = nodes.child[node]
             while child != NONE:
@@ -106,7 +104,7 @@ def survey(
                 else:
                     stack[depth], depth = child, depth + 1
                 child = nodes.sibling[child]
-            if _wants_guesses(belief, shape, nodes.size[node]):
+            if nodes.forced[node] == NONE and _wants_guesses(belief, shape, nodes.size[node]):
                 tips[wanting], wanting = node, wanting + 1
             added = _branch(nodes, belief, shape, node, shoots, added)
             shape["ahead"] += belief["likely"]
@@ -142,8 +140,11 @@ def extend(
     """Branch on the drafter's lists for `tips`, and on copies. A list is empty if there is no guess yet."""
     shoots, count = _room_for(len(tips) * GUESSES), 0
     for index, node in enumerate(tips):
-        find_copy(nodes, trunks, evidence.beliefs[node], node, search)
-        if fold_guesses(evidence, node, lists, index) or evidence.beliefs[node]["stale"]:
+        belief = evidence.beliefs[node]
+        if not take_if_sure(nodes, node, belief):
+            find_copy(nodes, trunks, belief, node, search)
+            if not (fold_guesses(evidence, node, lists, index) or belief["stale"]):
+                continue
             weigh(evidence, odds, node, True)
-            count = _branch(nodes, evidence.beliefs[node], shapes[nodes.slot[node]], node, shoots, count)
+        count = _branch(nodes, belief, shapes[nodes.slot[node]], node, shoots, count)
     return _first(shoots, count)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.coordinator.trees import FORMERS, Editor, Trees
+from enbanc.coordinator.verify.constraints import breaks_constraint
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.servers import Server
 from enbanc.coordinator.verify.states import FAIL, LIST, LISTED, WITHHOLD, move
@@ -323,7 +324,9 @@ class Answers:
                 yield self._file(server, *each, server.outranked(servers))
 
     def _check(self, server: Server, serial: int, scores: Columns, first: Flags) -> None:
-        limits = server.caps, self._size, self._banned
+        editor, limits = self._editor, (server.caps, self._size, self._banned)
+        if editor.forest.followers and breaks_constraint(editor.trees(), editor.sets.bits, scores, serial):
+            raise ProtocolError("a list has a token that its session's constraint forbids")
         if fault := _check(self._editor.trees(), scores, serial, server.firm, *limits, first):
             raise ProtocolError(_FAULTS[fault])
         self._counters["entries"] += len(scores.lists.entries)

@@ -5,6 +5,8 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.constraints.automaton import NOTHING
+from enbanc.constraints.guide import Guide, Speller
 from enbanc.coordinator.trees import PLAN
 from enbanc.decoding.arrays import I64, Records
 from enbanc.decoding.blend import EXACT
@@ -22,6 +24,7 @@ class Arrival(NamedTuple):
     terms: Terms
     prefix: I64
     plan: Records
+    guide: Guide | None = None
 
 
 def arrive(session: str, prefix: I64, done: int, max_tokens: int, rule: Rule, *, audit: bool) -> Arrival:
@@ -45,6 +48,16 @@ def with_proofs(arrival: Arrival) -> Arrival:
     terms = replace(_proven(plain, plan), rebuild=int(plan["mode"]), top_k=plain.k)
     plan["mode"] = EXACT
     return Arrival(terms, prefix, plan)
+
+
+def under_constraint(arrival: Arrival, automaton: bytes, speller: Speller) -> Arrival:
+    """Its tokens are always proven, since only a firm can rebuild a row that keeps its allowed mass."""
+    try:
+        guide = Guide.of(automaton, speller)
+    except ValueError:  # No firm will score it, so the session fails.
+        guide = Guide.of(NOTHING, speller)
+    terms, prefix, plan, _ = arrival if arrival.terms.reach else with_proofs(arrival)
+    return Arrival(replace(terms, prompt=int(plan["prompt"]), guide=guide.digest), prefix, plan, guide)
 
 
 def _proven(terms: Terms, plan: Records) -> Terms:

@@ -4,6 +4,7 @@ import numpy as np
 
 from enbanc.coordinator.trees import Editor, Trees, edit, sprout
 from enbanc.coordinator.verify.answers import Answers
+from enbanc.coordinator.verify.constraints import decide_blanks
 from enbanc.coordinator.verify.events import Decided, Reason
 from enbanc.coordinator.verify.follow_ups import INCONCLUSIVE, follow_up
 from enbanc.coordinator.verify.penalty import penalty_at
@@ -134,9 +135,13 @@ class Verdicts:
         trees = self._editor.trees(len(names))
         verdicts = np.empty(len(trees.nodes), _VERDICT)
         servers = np.empty(trees.cells.shape, np.uint8)
+        if is_guided := bool(self._editor.forest.followers):
+            decide_blanks(trees)
         count = _advance(trees, self.blend, self.sweep, self._answers.entries, verdicts, servers)
         if count == 0:
             return [], np.zeros(0, np.int64)
+        if is_guided:
+            self._editor.find_allowed(trees.slots["root"][trees.slots["size"] > 0])
         verdicts = verdicts[:count]
         self._count(verdicts)
         starts = np.flatnonzero(np.diff(verdicts["slot"], prepend=-1))

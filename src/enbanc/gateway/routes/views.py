@@ -210,6 +210,7 @@ def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
 def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
     settings = msgspec.structs.asdict(session.settings)
     del settings["space_in_prompt"], settings["thought"]  # `prompt` shows them
+    del settings["constraint"]
     return {
         "id": session.id,
         "state": "paused" if waiting_for else session.state,

@@ -7,7 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.decoding.allowed import UNGUIDED, Allowed, has, leave_empty, restrict
 from enbanc.decoding.arrays import ASK, F32, F64, I32, Batch, Lists, Records, aligned
+from enbanc.decoding.blend import EXACT
 from enbanc.decoding.codes import UNIT, WHOLE
 from enbanc.decoding.penalties import rewards
 from enbanc.decoding.select import (
@@ -68,15 +70,22 @@ class _Workspace(NamedTuple):
 
 @inline_kernel
 def _write_list(
-    tables: _Tables, terms: np.void, ask: np.void, space: _Workspace, lists: Lists, index: int
+    tables: _Tables,
+    terms: np.void,
+    ask: np.void,
+    allowed: Allowed,
+    space: _Workspace,
+    lists: Lists,
+    index: int,
 ) -> None:
     """Choose among the lucky tokens. If others could have mattered, look again for all that could."""
     (arrays, tiers, ranking, banned), (mixture, counts, scratch, row, guesses) = tables, space
     key, heat, head, base = position_key(ask), ask["heat"], scratch.head, terms["base"]
     step = min(heat // _HEAT_STEP, len(guesses) - 1)
-    least = guess = (
-        guesses[step] if ask["k"] <= _LONGEST_SPARSE and ask["top_p"] >= UNIT and not rewards(ask) else 0.0
-    )
+    rule = allowed.rules[ask["allowed"]]
+    is_narrow = ask["allowed"] and (rule["rebuild"] != EXACT or 2 * rule["count"] < len(row))
+    is_short = ask["k"] <= _LONGEST_SPARSE and ask["top_p"] >= UNIT and not (rewards(ask) or is_narrow)
+    least = guess = guesses[step] if is_short else 0.0
     while True:
         sparse = least >= _LEAST_SCORE
         if sparse:
@@ -85,12 +94,17 @@ def _write_list(
             count = name_all(mixture, arrays, terms, counts)
         weigh(mixture, count, arrays, terms, counts, banned, SHORT_ROW if sparse else MAX_VOCABULARY, False)
         probabilities, tokens = mixture.probabilities[:count], mixture.tokens
-        if ask["top_p"] < UNIT:
+        if ask["allowed"] and sparse:
+            for at in range(count):
+                probabilities[at] *= has(allowed.bits[rule["start"] :], tokens[at])
+        elif ask["top_p"] < UNIT and not ask["allowed"]:
             size = sparse_nucleus(head, mixture, count, ranking, arrays.unigram, base, ask["top_p"])
             probabilities, tokens = head.probabilities[:size], head.tokens
         elif not sparse:
             spread(row, mixture, count, arrays.unigram, base)
             probabilities, tokens = row, scratch.every_token
+            if ask["allowed"]:
+                restrict(row, allowed, ask["allowed"], ask["top_p"], scratch)
         unname(mixture, count)
         needed = select_among(probabilities, tokens, ask, scratch, lists, index)
         if not sparse or least <= needed:
@@ -102,7 +116,14 @@ def _write_list(
 
 @lean_kernel
 def _score(
-    tables: _Tables, eos: int, batch: Batch, heads: Heads, terms: Records, space: _Workspace, lists: Lists
+    tables: _Tables,
+    eos: int,
+    batch: Batch,
+    allowed: Allowed,
+    heads: Heads,
+    terms: Records,
+    space: _Workspace,
+    lists: Lists,
 ) -> None:
     find_terms(tables.arrays, batch, tables.banned, eos, terms)
     counted, last_branch = (-1, -1), batch.tokens[:0]
@@ -112,6 +133,9 @@ def _score(
             for at in range(0, min(len(entries), 64), 10):
                 prefetch(entries, at)
         ask, (trunk, branch) = batch.asks[index], prefix_of(batch, index)
+        if ask["allowed"] and allowed.rules[ask["allowed"]]["count"] <= 1:
+            leave_empty(lists, index)
+            continue
         branch = branch if len(trunk) else branch[1:]  # The first token is BOS, and is not cached.
         if counted != (ask["trunk"], ask["trunk_size"]):
             counted, last_branch = (ask["trunk"], ask["trunk_size"]), branch[:0]
@@ -120,7 +144,7 @@ def _score(
         change_branch(space.counts, last_branch, branch)
         last_branch = branch
         count_output(batch, index, space.scratch.times, 1)
-        _write_list(tables, terms[index], ask, space, lists, index)
+        _write_list(tables, terms[index], ask, allowed, space, lists, index)
         count_output(batch, index, space.scratch.times, -1)
 
 
@@ -183,10 +207,18 @@ class NgramModel(Model):
             raise ValueError("these are the states of other tokens")
 
     def score(self, batch: Batch) -> Lists:
+        return self._lists(batch, UNGUIDED)
+
+    def select_allowed(self, batch: Batch, banned: I32, allowed: Allowed) -> Lists:
+        if tuple(banned.tolist()) != self.vocabulary.banned:
+            return super().select_allowed(batch, banned, allowed)
+        return self._lists(batch, allowed)
+
+    def _lists(self, batch: Batch, allowed: Allowed) -> Lists:
         lists, terms = new_lists(batch.asks, self.vocabulary.size), np.empty(len(batch.asks), TERMS)
         space = self._thread.space
         heads = self._heads.of(batch, space.counts)
-        _score(self._tables, self.vocabulary.eos, batch, heads, terms, space, lists)
+        _score(self._tables, self.vocabulary.eos, batch, allowed, heads, terms, space, lists)
         return lists
 
     def _terms(self, batch: Batch) -> Records:
