@@ -115,7 +115,10 @@ class CoordinatorConfig(Config, frozen=True, kw_only=True):
 class WorkerConfig(Config, frozen=True, kw_only=True):
     firm: Annotated[str, _help("The firm's name in the roster.", min_length=1)]
     identity: _Identity
-    server: Annotated[int, _help("This server's number within the firm, 0 to 255.", ge=0, le=255)] = 0
+    server: Annotated[
+        Annotated[int, Meta(ge=0, le=255)] | None,
+        _help("A fixed number within the firm, 0 to 255. Without one, the server is given one."),
+    ] = None
     models: Annotated[
         list[str], _help("A list of 1 to 16 model folders.", min_length=1, max_length=16, extra=_PATH)
     ]
@@ -150,8 +153,8 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     twins: Annotated[
         list[str],
         _help(
-            "A list with each of the firm's servers' host:port, by number.",
-            max_length=63,
+            "A list of host:port that covers the firm's servers. A name may have many addresses.",
+            max_length=256,
             extra=_ADDRESS,
         ),
     ] = []
@@ -159,7 +162,7 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
     It is off because it opens a port on a network that only the firm can name. Set it wherever a firm has
     several servers. See journal/reading-once.md."""
     metrics: Annotated[
-        str | None, _help("A host:port on which to serve /metrics, with no key.", extra=_ADDRESS)
+        str | None, _help("A host:port for /metrics, /ready and /health, with no key.", extra=_ADDRESS)
     ] = None
     """With it, the firm's own Prometheus can chart this server. It is off because anyone who reaches the port
     sees the server's load. Set it on a network that only the firm's staff reach. See journal/metrics.md."""
@@ -176,10 +179,6 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
         tuple[float, float], _help("Injected: the shortest and the longest stall, as [200, 800].")
     ] = (0.0, 0.0)
     stall_seed: Annotated[int | None, _help("Injected: a whole number that fixes the stalls.")] = None
-
-    def __post_init__(self) -> None:
-        if self.twins and self.server >= len(self.twins):
-            raise ConfigError(f"twins: it has no address for this server, whose number is {self.server}")
 
 
 _Config = TypeVar("_Config", bound=Config)

@@ -18,8 +18,16 @@ class _Stderr:
     debug = info = warning = error = critical = write
 
 
+_node = {"node": ""}
+
+
+def rename(node: str) -> None:
+    _node["node"] = node
+
+
 def configure(node: str) -> None:
     """Send this process's events to stderr: readable on a terminal, logfmt elsewhere."""
+    rename(node)
     render: list[structlog.typing.Processor]
     if sys.stderr.isatty():
         # Rich tracebacks would print local variables, and with them prompts.
@@ -30,7 +38,7 @@ def configure(node: str) -> None:
     structlog.configure(
         processors=[
             structlog.contextvars.merge_contextvars,  # A thread may be a node of its own.
-            lambda _logger, _level, event: {"node": node, **event},
+            lambda _logger, _level, event: _node | dict(event),
             structlog.processors.add_log_level,
             structlog.processors.TimeStamper(fmt="iso"),
             *render,

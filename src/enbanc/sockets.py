@@ -81,6 +81,11 @@ async def open_listeners(host: str, port: int) -> list[socket.socket]:
     return listeners
 
 
+async def addresses_of(host: str, port: int) -> list[str]:
+    """Each of the name's hosts, as a number. Raises OSError, in words."""
+    return list(dict.fromkeys(str(each[4][0]) for each in await _resolve(host, port)))
+
+
 async def _resolve(host: str, port: int) -> list[aiohappyeyeballs.AddrInfoType]:
     try:
         try:

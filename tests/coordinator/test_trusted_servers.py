@@ -45,7 +45,8 @@ async def test_servers_that_are_trusted_again_serve_from_new_processes(tmp_path:
 
 async def test_two_machines_with_one_number_are_not_seated_by_a_coordinator_each(tmp_path: Path) -> None:
     async with installed(tmp_path) as consortium:
-        only = [("--no-discover", f"--coordinators=127.0.0.1:{consortium.ports[x]}") for x in COORDINATORS]
+        ports = [consortium.ports[name] for name in COORDINATORS]
+        only = [("--server=0", "--no-discover", f"--coordinators=127.0.0.1:{port}") for port in ports]
         shutil.copytree(tmp_path / MULLER, tmp_path / "copy")
         await consortium.stop(MULLER)
         await consortium.start(MULLER, "worker", "--config", f"{MULLER}/worker.toml", *only[0])

@@ -19,6 +19,7 @@ from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.gateway.status.servers import missed_nodes
 from enbanc.store.tables.queue import Open
+from enbanc.store.tables.standing import Cap, ServerId, Standings
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status, View
 from enbanc.wire.frames import PREAMBLE, VERSION
@@ -146,10 +147,10 @@ async def test_a_server_that_vanishes_is_missed_by_every_gateway_until_it_is_for
         firm = (await admin.get("/v1/admin/status"))["firms"][0]
         return firm["state"], [each["state"] for each in firm["servers"]]
 
-    rig.puppet.servers = [server(firm) for firm in rig.puppet.roster.firms] + [server("firm-00", 1)]
+    rig.puppet.servers = [server(firm) for firm in rig.puppet.roster.firms]
     rig.puppet.report([])
-    await until(lambda: rig.store.registry.get("servers"))
-    rig.puppet.servers.pop()
+    await Standings(rig.store).take_number(ServerId("firm-00", 1), 7, ())
+    await Standings(rig.store).note_cap(ServerId("firm-00", 1), Cap(128, True, frozenset()))
     admin = Client(rig.http, await rig.gateway(), rig.admin.key)
     assert await first_firm(admin) == ("degraded", ["serving", "silent"])
     assert (await admin.get("/v1/admin/status"))["problems"][0].startswith("firm-00/1 is silent.")

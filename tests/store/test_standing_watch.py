@@ -54,6 +54,9 @@ async def test_a_watch_misses_no_change(store: Store) -> None:
             server = ServerId(rng.choice(["a", "a1", "a/1", "Müller_%"]), rng.choice([0, 1, 9, 10, 99, 255]))
             await rng.choice(changes)(server, number)
         await reader.reading()
+    tenures = (await standings.read()).tenures
+    for firm in "a", "a/1", "Müller_%":
+        assert (await standings.of_firm(firm)).tenures == {k: v for k, v in tenures.items() if k.firm == firm}
 
 
 async def test_only_the_disputes_and_a_changed_firm_are_read(store: Store) -> None:

@@ -179,9 +179,9 @@ async def test_two_spellings_of_one_coordinator_give_one_link_and_no_complaint(s
 
 async def test_a_second_server_with_the_same_number_is_still_told_so(site: Site) -> None:
     listed = await site.add("only")
-    async with site.worker(listed):
+    async with site.worker(listed, server=0):
         await site.all_linked()
-        async with site.worker(listed) as rival:
+        async with site.worker(listed, server=0) as rival:
             await until(lambda: "already connected" in str(rival.notices))
 
 

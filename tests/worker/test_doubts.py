@@ -21,7 +21,7 @@ from tests.worker.test_watched import Failing
 
 
 def server(credentials: Credentials, coordinator: str, model: Failing | None = None) -> node.Worker:
-    config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[coordinator])
+    config = WorkerConfig(firm="a", server=0, identity="", models=["m"], coordinators=[coordinator])
     return node.Worker(config, credentials, Holdings({"m": model or Failing()}, 1))
 
 

@@ -73,5 +73,5 @@ async def test_only_a_reader_of_the_identity_folder_is_answered(tmp_path: Path) 
     writer.close()
     serving.cancel()
     await asyncio.wait([serving])
-    with pytest.raises(NoAnswer, match="a/0 is not running"):
+    with pytest.raises(NoAnswer, match="A server of a is not running"):
         await ask_locally(config)

@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from enbanc.config import ConfigError, WorkerConfig
+from enbanc.config import WorkerConfig
 from enbanc.coordinator.firms import links
 from enbanc.lab.ports import Ports
 from enbanc.tuning import Tuning
@@ -16,6 +16,7 @@ from enbanc.wire.identity.credentials import Role
 from enbanc.wire.link import Accused, Frozen, Linked
 from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
+from enbanc.worker.twins import network
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.network import Twins
 from tests.coordinator.court import Court, until
@@ -40,14 +41,17 @@ class Firm:
         firm: str = "a",
         addresses: list[str] | None = None,
         exchange: Exchange | None = None,
+        fixed: bool = True,
     ) -> Running:
         settings = {"identity": "", "models": ["m"], "coordinators": ["c:1"]}
         config, told = (
-            WorkerConfig(firm=firm, server=server, twins=addresses or self.addresses, **settings),
+            WorkerConfig(
+                firm=firm, server=server if fixed else None, twins=addresses or self.addresses, **settings
+            ),
             [],
         )
         twins = Twins(config, exchange or Exchange({}, Tuning()), told.append, lambda: None, lambda: True)
-        twins.trust(self.court.credentials.firms_root.pem())
+        twins.trust(self.court.credentials.firms_root.pem(), server)
         task = asyncio.create_task(twins.run(self.court.issue(Role.FIRM, firm)))
         self.running.append(Running(twins, task, told))
         return self.running[-1]
@@ -132,17 +136,59 @@ async def test_a_pass_that_never_ends_is_reported(firm: Firm) -> None:
     await until(lambda: Frozen(1) in watcher.told)
 
 
-@pytest.mark.parametrize("stranger", ["another firm's", "another number's"])
-async def test_nothing_is_sent_to_a_stranger_at_a_twins_address(firm: Firm, stranger: str, capsys) -> None:
-    own, (first, second, third) = firm.start(0), firm.addresses
-    firm.start(*((1, "b") if stranger == "another firm's" else (2, "a", [first, third, second])))
-    printed, words = (
-        [],
-        "certificate there" if stranger == "another firm's" else "is not the one at its address",
+async def test_nothing_is_sent_to_another_firm_at_a_twins_address(firm: Firm, capsys) -> None:
+    own, printed = firm.start(0), []
+    firm.start(1, "b")
+    await until(
+        lambda: printed.append("".join(capsys.readouterr())) or "certificate there" in "".join(printed)
     )
-    await until(lambda: printed.append("".join(capsys.readouterr())) or words in "".join(printed))
     assert not own.twins.outgoing
     assert not any(isinstance(each, Linked) for each in own.told)
+
+
+async def test_nothing_is_sent_to_a_twin_that_the_settings_do_not_lead_to(firm: Firm) -> None:
+    """It has the firm's certificate, it dials in, and a coordinator names it."""
+    own, listed = (firm.start(number, addresses=firm.addresses[:2]) for number in range(2))
+    unlisted = firm.start(2)
+    own.twins.keep_to(frozenset([1, 2]))
+    await until(lambda: linked(listed) and own.twins.incoming.keys() == {1, 2})
+    assert (own.twins.outgoing.keys(), unlisted.twins.incoming, own.twins.faults()) == ({1}, {}, {2: "cut"})
+
+
+async def test_twins_behind_one_name_find_each_other_as_they_come(firm: Firm, monkeypatch) -> None:
+    hosts, port = ["127.0.0.2", "127.0.0.3"], firm.addresses[0].split(":")[1]
+    monkeypatch.setattr(network, "addresses_of", AsyncMock(side_effect=lambda *_: list(hosts)))
+    servers = [firm.start(number, addresses=[f"twins.example:{port}"], fixed=False) for number in (7, 3, 5)]
+    await until(lambda: sum(bool(linked(each)) for each in servers) == 2)
+    hosts.append("127.0.0.4")
+    await until(lambda: [linked(each) for each in servers] == [{3, 5}, {5, 7}, {3, 7}])
+
+
+async def test_a_server_keeps_links_to_the_twins_of_its_cells_only(firm: Firm) -> None:
+    """Their numbers are not their places in the list, so each must be sought."""
+    servers = {number: firm.start(number, fixed=False) for number in (9, 0, 4)}
+    for cells in [{9, 0}, {4}], [{9, 4}, {0}], [{9, 0, 4}], [{0, 4}, {9}]:
+        wanted = {number: frozenset(cell - {number}) for cell in cells for number in cell}
+        for number, server in servers.items():
+            server.twins.keep_to(wanted[number])
+        await until(
+            lambda wanted=wanted: all(
+                linked(each) == each.twins.outgoing.keys() == each.twins.incoming.keys() == wanted[number]
+                for number, each in servers.items()
+            )
+        )
+        assert not any(each.twins.faults() for each in servers.values())
+
+
+async def test_a_twin_is_found_where_another_used_to_be(firm: Firm) -> None:
+    own, first = firm.start(0), firm.start(1)
+    own.twins.keep_to(frozenset([1]))
+    await until(lambda: linked(own) == {1})
+    first.task.cancel()
+    await until(lambda: not linked(own))
+    firm.start(8, fixed=False)
+    own.twins.keep_to(frozenset([8]))
+    await until(lambda: linked(own) == {8})
 
 
 async def test_a_failed_dial_names_a_twin_and_no_coordinator(firm: Firm, capsys) -> None:
@@ -150,8 +196,3 @@ async def test_a_failed_dial_names_a_twin_and_no_coordinator(firm: Firm, capsys)
     async with await asyncio.start_server(lambda _, writer: writer.close(), host, port):
         firm.start(0)
         await until(lambda: "no twin answers there" in "".join(capsys.readouterr()))
-
-
-def test_the_list_must_have_this_servers_own_address() -> None:
-    with pytest.raises(ConfigError, match="no address for this server"):
-        WorkerConfig(firm="a", identity="", models=["m"], coordinators=["c:1"], server=1, twins=["a:1"])

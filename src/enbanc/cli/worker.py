@@ -36,6 +36,8 @@ from enbanc.worker.status.words import describe
 
 app = typer.Typer()
 _PATH = "The path to the coordinators"
+_FORMER = "ENBANC_RESTARTED_AS"
+"""A server that restarts by itself leaves its number there."""
 
 
 @app.callback(invoke_without_command=True)
@@ -52,7 +54,7 @@ def join(
     kit_file: Annotated[Path, typer.Argument(metavar="KIT", help="The file that the operator sent.")],
     model: Annotated[list[Path], typer.Option(help="The folder of a model to serve.")],
     folder: Annotated[Path, typer.Option("--dir", help="Where to keep the key and the settings.")],
-    server: Annotated[int | None, typer.Option(help="This server's number within the firm.")] = None,
+    server: Annotated[int | None, typer.Option(help="A fixed number. Without one, it is given one.")] = None,
     max_entries: Annotated[int | None, typer.Option(help="The most tokens to disclose a position.")] = None,
     audits: Annotated[bool | None, typer.Option(help="Whether to answer audits.")] = None,
     proxy: Annotated[str | None, typer.Option(help="An HTTP proxy's URL, if not HTTPS_PROXY's.")] = None,
@@ -115,7 +117,7 @@ def check(
 @app.command()
 def status(
     file: Annotated[Path, typer.Option("--config", help="The worker.toml of a server on this machine.")],
-    server: Annotated[int | None, typer.Option(help="Its number, if it was started with this flag.")] = None,
+    server: Annotated[int | None, typer.Option(help="Its number, if several run here.")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print every figure as JSON.")] = False,
 ) -> None:
     """Show where a running server's time goes, and its room. Exit with 0 only if it can be stopped now."""
@@ -159,12 +161,15 @@ def _serve(
     read: Callable[[], WorkerConfig],
     restart: Callable[[], object],
 ) -> None:
-    log.configure(f"{settings.firm}/{settings.server}")
+    log.configure(settings.firm if settings.server is None else f"{settings.firm}/{settings.server}")
     server = build_worker(settings, holdings, read)
+    server.on_number = lambda number: log.rename(f"{settings.firm}/{number}")
+    server.former = int(former) if (former := os.environ.pop(_FORMER, "")).isdecimal() else None
 
     async def run(stop: asyncio.Event) -> None:
         heed_signals(stop)
         if await server.run(stop):
+            os.environ[_FORMER] = str(server.number)
             restart()
 
     serve(run, settings.identity)

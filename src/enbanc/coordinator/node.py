@@ -18,7 +18,7 @@ from enbanc.coordinator.audit.audits import Audits
 from enbanc.coordinator.audit.evaluations import Evaluations
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.engine import Engine
-from enbanc.coordinator.firms import vetting
+from enbanc.coordinator.firms import fleet, vetting
 from enbanc.coordinator.firms.door import Door
 from enbanc.coordinator.firms.links import Downlink, Links
 from enbanc.coordinator.firms.panel import servers_well_at
@@ -126,6 +126,7 @@ class Coordinator:
             self._start(repeat(keeper.SAVE_S, self._timekeeper.save))
             self._start(repeat(vetting.PERIOD_S, self._vetting.review, self._vetting.hurry))
             self._start(repeat(vetting.PERIOD_S, self._vetting.announce))
+            self._start(repeat(fleet.PERIOD_S, self._links.fleet.review, self._links.fleet.hurry))
             self._start(repeat(0, self._vetting.hold_hearing))
             self._start(repeat(vetting.PERIOD_S, self._vetting.save_caps, self._vetting.caps_changed))
             self._start(repeat(_REVIEW_S, self._review))

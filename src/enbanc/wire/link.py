@@ -11,6 +11,7 @@ from enbanc.domain.roster import Vocabulary
 from enbanc.forest.work import Int64
 from enbanc.wire.cells import Cell
 from enbanc.wire.evaluation import Evaluate, Evaluated
+from enbanc.wire.fleet import Allotted, Apply, Leaving, Marks
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Summons, Testimony
 from enbanc.wire.leases import Claim, Lease
@@ -83,6 +84,7 @@ class Hello(msgspec.Struct, tag=1):
     doubts: frozenset[Doubt] = frozenset()
     has_served: bool = False
     """Whether any coordinator has seated this process."""
+    marks: Marks = ()
 
 
 class Welcome(msgspec.Struct, tag=50):
@@ -191,6 +193,8 @@ class Notice(msgspec.Struct, tag=5):
     """Where several of its models have one former fingerprint, the present one of the model that is meant."""
     spent: bool = False
     """This process has been in dispute and is never seated again. A new one would be."""
+    taken: bool = False
+    """Another process has its number. If that was allotted, a new process would get another."""
 
 
 class Enrol(msgspec.Struct, tag=6):
@@ -263,6 +267,8 @@ class Settled(msgspec.Struct, tag=43):
 
 FromWorker = (
     Hello
+    | Apply
+    | Leaving
     | Offers
     | Describe
     | ServerReport
@@ -280,6 +286,8 @@ ToWorker = (
     Description
     | Welcome
     | Cell
+    | Allotted
+    | Leaving
     | Serve
     | Release
     | MayLeave

@@ -51,6 +51,8 @@ class Greeting(msgspec.Struct, tag=1):
     """From the server that dialled: random bytes that its pipes will show."""
     doubts: frozenset[Doubt] = frozenset()
     """From that one too: as many of its doubts as fit, so that they hold before the two are linked."""
+    seeks: frozenset[Twin] | None = None
+    """And the twins that it lacks, if not all. Any other only says who it is."""
 
 
 class Wants(msgspec.Struct, array_like=True, gc=False):

@@ -28,6 +28,7 @@ from enbanc.wire.cells import Cell
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.feed import SILENCE_S
+from enbanc.wire.fleet import Allotted, Apply, Leaving
 from enbanc.wire.frames import LANES, frame
 from enbanc.wire.hearing import Summons
 from enbanc.wire.identity.credentials import Credentials, Role
@@ -64,9 +65,11 @@ from enbanc.worker.effort import Effort, reading
 from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.dialler import Dialler
-from enbanc.worker.kept_doubts import KeptDoubts
+from enbanc.worker.kept_doubts import keep_doubt, kept_doubts
 from enbanc.worker.leasing import Tenant, divide, is_news
 from enbanc.worker.long_passes import excused_s
+from enbanc.worker.marks import marks_of
+from enbanc.worker.notes_folder import notes_folder
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
 from enbanc.worker.pool import Pool
@@ -98,6 +101,8 @@ _ROOM_S = 20.0
 """How long that text waits for sessions to give way. A coordinator that hangs would never let them."""
 _STUCK_S = 0.75
 """A coordinator that works is heard more often than this."""
+_FAREWELL_S = 1.0
+"""How long a server that has drained waits to hear that its stop is on record."""
 _BUSY_S = 30.0
 """Hanging up on an overloaded coordinator would only make it send every session again."""
 _log = structlog.get_logger()
@@ -142,10 +147,18 @@ class Worker:
         self.spent = asyncio.Event()
         """As in a coordinator's `Notice`."""
         self.has_served = False
-        self.accusations = Accusations(credentials.folder)
-        self._kept_doubts = KeptDoubts(credentials.folder, config.server)
+        self.number = config.server
+        """None until a coordinator has allotted one. It never changes."""
+        self.former: int | None = None
+        """The number of the process that restarted as this one."""
+        self.numbered = asyncio.Event()
+        self.on_number: Callable[[int], None] = lambda _: None
+        self.excused = False
+        """Whether the store knows that it is leaving."""
+        self.marks, self.folder = marks_of(config), notes_folder(credentials.folder)
+        self.accusations = Accusations(self.folder, self.marks[0])
         self._taken_and_dropped = 0
-        self.dialler = Dialler(config, credentials.folder)
+        self.dialler = Dialler(config, self.folder)
         self.asked = asyncio.Event()
         self.twins = Twins(
             config, self.scorer.exchange, self._tell, self.asked.set, lambda: bool(self.scorer.homes)
@@ -169,14 +182,15 @@ class Worker:
             return False
         await timing
         _log.info("serving", models=",".join(self.holdings.models))
-        self.doubt(frozenset(self._kept_doubts.latest))
+        self.doubt(kept_doubts(self.folder))
         async with asyncio.TaskGroup() as group:
             twins = group.create_task(self.twins.run(self.credentials))
             dialling = group.create_task(self.dialler.run(lambda: Uplink(self)))
             try:
                 await self._serve(stop)
             except* Unsound:
-                self.witness((self.config.server, self.dialler.process))
+                if self.number is not None:  # Otherwise it has given nobody anything.
+                    self.witness((self.number, self.dialler.process))
                 for uplink in list(self.connections):
                     uplink.close("it has failed its probes", flush=True)
                 dialling.cancel()
@@ -186,10 +200,19 @@ class Worker:
             twins.cancel()
         return not stop.is_set()
 
+    def take_number(self, number: int) -> None:
+        if self.number is None:
+            self.number = number
+            self.on_number(number)
+            self.numbered.set()
+            _log.info("numbered", server=number)
+            for uplink in list(self.connections):
+                uplink.say_hello(number)
+
     def witness(self, doubt: Doubt) -> None:
         """It has just arisen, so nobody else may ever hear of it but from here."""
         self.doubt(frozenset([doubt]))
-        self._kept_doubts.add(doubt)
+        keep_doubt(self.folder, self.number or 0, doubt)
 
     def doubt(self, doubts: frozenset[Doubt]) -> None:
         """Any session may rest on states from a twin. Not every twin or coordinator need know of it yet."""
@@ -199,16 +222,16 @@ class Worker:
         exchange.doubt(news)
         named = {server for server, _ in news}
         for server in named if self.routes else ():
-            if server == self.config.server:
+            if server == self.number:
                 exchange.withhold(now)
             else:
                 exchange.shun(server, now)
-        if exchange.taken > self._taken_and_dropped or self.config.server in named:
+        if exchange.taken > self._taken_and_dropped or self.number in named:
             self._taken_and_dropped = exchange.taken
             _log.info("a server of this firm has been in doubt, so all states are dropped")
             self.caches.forget_sessions()
         self.twins.tell_doubts()
-        for uplink in list(self.connections):
+        for uplink in self._greeted():
             uplink.report(replace(self._report, doubts=news), self._pacer.shortest_s)
 
     async def _serve(self, stop: asyncio.Event) -> None:
@@ -236,10 +259,14 @@ class Worker:
         scorer.leaving, drain = True, Drain(time.monotonic(), scorer.sessions, report.scored)
         _log.info("draining", sessions=scorer.sessions)
         self._send_reports()
+        self._tell(Leaving())
         while scorer.in_use - self.relieved:
             if drain.is_stuck(time.monotonic(), scorer.sessions, report.scored):
-                return
+                break
             await asyncio.sleep(0.05)
+        deadline = time.monotonic() + _FAREWELL_S
+        while self._greeted() and not self.excused and time.monotonic() < deadline:  # noqa: ASYNC110
+            await asyncio.sleep(0.02)
 
     async def _follow_settings(self) -> NoReturn:
         while True:
@@ -248,8 +275,7 @@ class Worker:
             await self.holdings.follow(self._listed, self._in_use(), time.monotonic())
             if self.holdings.offers != before:
                 self.caches.keep_only(self.holdings.models.keys())
-                for uplink in self.connections:
-                    uplink.send(Offers(self.holdings.offers))
+                self._tell(Offers(self.holdings.offers))
 
     def _prove(self, later: bool) -> Calls:
         """States outlive this process at a twin, which may never hear of a later probe."""
@@ -314,9 +340,13 @@ class Worker:
     def _uplinks(self) -> set["Uplink"]:
         return {uplink for uplink, *_ in self.routes.values()}
 
-    def _tell(self, of_twins: msgspec.Struct) -> None:
-        for uplink in self.connections:
-            uplink.send(of_twins)
+    def _greeted(self) -> list["Uplink"]:
+        """Without a number it has said no hello, and nothing else may come first."""
+        return [] if self.number is None else list(self.connections)
+
+    def _tell(self, message: msgspec.Struct) -> None:
+        for uplink in self._greeted():
+            uplink.send(message)
 
     async def _passes(self) -> NoReturn:
         while True:
@@ -489,11 +519,18 @@ class Uplink(Channel[ToWorker]):
 
     def on_open(self) -> None:
         self.bear_with(_BUSY_S)
+        (worker := self._worker).connections.add(self)
+        if worker.number is None:
+            accused_as = worker.accusations.own_numbers()
+            self.send(Apply(worker.dialler.process, worker.marks, accused_as, worker.former))
+        else:
+            self.say_hello(worker.number)
+
+    def say_hello(self, number: int) -> None:
         worker, config = self._worker, self._worker.config
-        worker.connections.add(self)
         hello = Hello(
             firm=config.firm,
-            server=config.server,
+            server=number,
             offers=worker.holdings.offers,
             max_entries=config.max_entries,
             audits=config.audits,
@@ -504,8 +541,11 @@ class Uplink(Channel[ToWorker]):
             accused=tuple(worker.accusations.held),
             linked=worker.dialler.linked,
             doubts=worker.scorer.exchange.doubts,
+            marks=worker.marks,
         )
         self.send(hello)
+        if worker.scorer.leaving:
+            self.send(Leaving())
 
     def on_message(self, message: ToWorker) -> None:
         worker = self._worker
@@ -517,11 +557,16 @@ class Uplink(Channel[ToWorker]):
                 worker.routes[feed], worker.has_served = (self, lane, model), True
                 worker.scorer.attach(feed, served)
                 _log.info("attached", to=self.identity.name, model=model)
-            case Welcome(firms_root):
-                worker.twins.trust(firms_root)
+            case Allotted(number):
+                worker.take_number(number)
+            case Leaving():
+                worker.excused = True
+            case Welcome(firms_root) if worker.number is not None:
+                worker.twins.trust(firms_root, worker.number)
                 self.send(Linked(worker.scorer.exchange.linked))
             case Cell():
                 worker.dialler.hear(self, message)
+                worker.twins.keep_to(worker.dialler.twins)
             case Release(lane) if lane in self._feeds:
                 self._release(lane)
             case MayLeave(lane) if lane in self._feeds:
@@ -556,8 +601,8 @@ class Uplink(Channel[ToWorker]):
                     worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
             case Doubts(doubts):
                 worker.doubt(doubts)
-            case Notice(reason, successors, spent):
-                if spent:
+            case Notice(reason, successors, spent, taken):
+                if spent or (taken and worker.config.server is None):
                     worker.spent.set()
                 worker.holdings.successors |= successors
                 if worker.notices.get(self.identity.name) != reason:
@@ -567,7 +612,7 @@ class Uplink(Channel[ToWorker]):
                 if worker.accusations.is_news(message):
                     for uplink in worker.connections - {self}:
                         uplink.send(message)
-                    worker.accusations.hold(message)
+                    worker.accusations.hold(message, is_own=message.server == worker.number)
                     worker.witness((message.server, message.dispute))
             case Settled(accused):
                 worker.accusations.drop(accused)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from enbanc.coordinator.firms.links import DisputeCase, Links
 from enbanc.forest import varint
-from enbanc.store.tables.standing import ServerId
+from enbanc.store.tables.standing import ServerId, Tenure
 from enbanc.wire.hearing import Summons, Testimony
 
 _PATIENCE_S, _TOKEN_S = 120.0, 0.005
@@ -54,6 +54,7 @@ class Hearings:
             and links.probes.get((*name, offer.model, offer.probe, offer.successor))
         }
         known = {name for name, cap in links.caps.items() if name.firm == firm and case.model in cap.models}
+        known -= {name for name in known if links.tenures.get(name, Tenure()).presence in ("leaving", "left")}
         asked = present.keys()
         if len(asked) < 3 or len(case.parties) < 2:
             return None

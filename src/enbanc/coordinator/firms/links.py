@@ -14,6 +14,7 @@ import structlog
 from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.firms.delays import with_sample
 from enbanc.coordinator.firms.directory import Directory
+from enbanc.coordinator.firms.fleet import Fleet
 from enbanc.coordinator.firms.panel import Line, Panel
 from enbanc.coordinator.firms.trust import Trust
 from enbanc.coordinator.firms.waits import Waits
@@ -31,6 +32,7 @@ from enbanc.wire.cells import Cell
 from enbanc.wire.channel import BEAT_S, Channel, Guard
 from enbanc.wire.evaluation import Evaluated
 from enbanc.wire.feed import SILENCE_S, Delays, ServerState, ServerStatus
+from enbanc.wire.fleet import Allotted, Apply, Leaving
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Testimony
 from enbanc.wire.identity.credentials import Role
@@ -104,6 +106,7 @@ class Links:
         self.on_testimony: Callable[[ServerId, Testimony], None] = lambda _server, _testimony: None
         self.on_accused: Callable[[str, Iterable[Accused]], None] = lambda _firm, _accused: None
         self.on_distrust: Callable[[str], None] = lambda _firm: None
+        self.on_doubts: Callable[[str, frozenset[Doubt]], None] = lambda _firm, _news: None
         self.disputed: dict[ServerId, str] = {}
         """The servers that get no seat because an answer of theirs was contradicted, each with the story."""
         self.caps: dict[ServerId, Cap] = {}
@@ -131,6 +134,7 @@ class Links:
         """For a firm, server, model, probe digest and successor, whether the last two are the pinned ones."""
         self.other_versions = OtherVersions()
         self.directory = Directory()
+        self.fleet = Fleet(self)
         self.ids = itertools.count()
         self._past: Counter[str] = Counter()
 
@@ -208,9 +212,12 @@ class Links:
 
     def hear_doubts(self, firm: str, doubts: frozenset[Doubt]) -> None:
         """From a server. One that they name gets no work, whose states would spread, until it is `vetted`."""
-        named = {ServerId(firm, number) for number, _ in doubts - self.doubts[firm]}
+        if not (news := doubts - self.doubts[firm]):
+            return
+        named = {ServerId(firm, number) for number, _ in news}
         self.unvetted |= dict.fromkeys(named, time.monotonic())
-        self.doubt(firm, doubts)
+        self.doubt(firm, news)
+        self.on_doubts(firm, news)
         for server in named & self.servers.keys():
             self.servers[server].review()
 
@@ -233,7 +240,9 @@ class Links:
 
     def note_tenure(self, server: ServerId, tenure: Tenure, at: float) -> None:
         """The store's answers may cross. That a process is spent always counts, and otherwise the later."""
-        doubted = self.doubt(server.firm, [(server.number, number) for number in tenure.disputes])
+        doubted = self.doubt(
+            server.firm, [(server.number, number) for number in tenure.disputes + tenure.doubts]
+        )
         before = self.tenures.get(server, Tenure())
         if before.holder in tenure.spent:  # The whole dispute may have come between two readings.
             if not doubted:
@@ -287,6 +296,7 @@ class Downlink(Channel[FromWorker]):
         """By lane."""
         self.working_at = 0.0
         """When it last said that it was in a long pass."""
+        self.is_leaving = False
         self._links = links
         self._carriers: dict[int, Carrier] = {}
         self._linked: frozenset[int] = frozenset()
@@ -302,6 +312,7 @@ class Downlink(Channel[FromWorker]):
         self._compared: dict[_Claim, bool] = {}
         """As `Links.probes`, for its offers that no roster in use has pinned."""
         self._errand: asyncio.Task[None] | None = None
+        self._application: asyncio.Task[None] | None = None
         self._renew_at = 0.0
 
     def on_message(self, message: FromWorker) -> None:
@@ -348,6 +359,13 @@ class Downlink(Channel[FromWorker]):
                 self._links.on_accused(self.hello.firm, [message])
             case Hello() if not self.hello and self.identity.role == Role.FIRM:
                 self._admit(message)
+            case Apply() if not (self.hello or self._application) and self.identity.role == Role.FIRM:
+                self._application = asyncio.create_task(self._allot(message))
+            case Leaving() if self.hello:
+                self.is_leaving = True
+                self._links.fleet.hear_leaving(
+                    ServerId(self.hello.firm, self.hello.server), self.hello.process
+                )
             case Offers(offers) if self.hello:
                 self.hello = msgspec.structs.replace(self.hello, offers=offers)
                 self.review()
@@ -406,6 +424,8 @@ class Downlink(Channel[FromWorker]):
         return True
 
     def on_close(self, reason: str) -> None:
+        if self._application:
+            self._application.cancel()
         if self.hello is None:
             self._links.other_versions.note(self)
             return
@@ -458,7 +478,7 @@ class Downlink(Channel[FromWorker]):
                         successors[other.model] = other.successor
                         objections.append(f"its model {other.successor} will take that place")
             elif not (entitled or barred or spent):
-                self._run(self._take_number(name, hello.process))
+                self._run(self._take_number(name, hello))
             elif entitled and panel not in seated:
                 if self._next_lane not in LANES:
                     self.close("its lanes are used up")
@@ -499,6 +519,10 @@ class Downlink(Channel[FromWorker]):
             return "refused"
         well_at = min([panel.well_at(seat) for panel, seat in self._lanes.values()])
         return "serving" if time.monotonic() - well_at < SILENCE_S and not self._report.hung else "silent"
+
+    @property
+    def is_refused(self) -> bool:
+        return bool(self._objection)
 
     @property
     def rests(self) -> bool:
@@ -583,6 +607,8 @@ class Downlink(Channel[FromWorker]):
 
     def _admit(self, hello: Hello) -> None:
         name = ServerId(hello.firm, hello.server)
+        if self._application:  # Another coordinator may have been quicker.
+            self._application.cancel()
         if hello.firm != self.identity.name:
             self.refuse(f"this certificate is {self.identity.name}'s, so it cannot answer for {hello.firm}")
             return
@@ -597,7 +623,7 @@ class Downlink(Channel[FromWorker]):
             holder = self._links.tenures.get(name, Tenure()).holder
             outranks = rival.hello and hello.process == holder != rival.hello.process
             if rival.quiet_s < _REPLACEABLE_S and not outranks:
-                self._refuse_number(name)
+                self._refuse_number(name, taken=bool(rival.hello and rival.hello.process != hello.process))
                 return
             rival.close("it has connected again")
         _log.info("server joined", server=str(name))
@@ -628,8 +654,10 @@ class Downlink(Channel[FromWorker]):
             self.send(notice)
         self._objection = notice.reason
 
-    def _refuse_number(self, name: ServerId) -> None:
-        self.refuse(f"{name} is already connected; give each server its own number")
+    def _refuse_number(self, name: ServerId, *, taken: bool = True) -> None:
+        reason = f"{name} is already connected; give each server its own number, or none"
+        self.send(Notice(reason, taken=taken))
+        self.close(reason, flush=True)
 
     def _renew(self) -> None:
         if self.heard_at >= self._renew_at:
@@ -668,11 +696,18 @@ class Downlink(Channel[FromWorker]):
         if not self.ended.done():
             self.review()
 
-    async def _take_number(self, name: ServerId, process: int) -> None:
-        links, tries = self._links, 0
+    async def _allot(self, applicant: Apply) -> None:
+        try:
+            self.send(Allotted(await self._links.fleet.allot(self.identity.name, applicant)))
+        except Exception as error:  # It dials again.
+            _log.warning("a server waits for a number", firm=self.identity.name, reason=str(error))
+            self.close("it could not be given a number")
+
+    async def _take_number(self, name: ServerId, hello: Hello) -> None:
+        links, process, tries = self._links, hello.process, 0
         while links.servers.get(name) is self and name not in links.disputed:
             try:
-                tenure = await links.trust.standings.take_number(name, process, links.elsewhere)
+                tenure = await links.trust.standings.take_number(name, process, links.elsewhere, hello.marks)
             except Exception as error:  # or the server would never be looked at again
                 _log.warning(
                     "a server waits for its number to be checked", server=str(name), reason=str(error)

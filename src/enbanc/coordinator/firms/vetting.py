@@ -19,6 +19,7 @@ from enbanc.coordinator.firms.links import DisputeCase, Links
 from enbanc.store import Store
 from enbanc.store.tables.standing import Cap, ServerId, Standing, Standings, StandingWatch, Tenure
 from enbanc.wire.link import Accused, Hello, Settled
+from enbanc.wire.twins import Doubt
 
 PERIOD_S = 0.25
 _FRESH_S = 1.0
@@ -55,7 +56,9 @@ class Vetting:
         self._cases: asyncio.Queue[tuple[DisputeCase, dict[ServerId, int]]] = asyncio.Queue()
         """Each with the numbers of its parties' disputes."""
         self._acquitted: list[tuple[ServerId, int]] = []
-        links.on_dispute, links.on_accused = self._dispute, self._accuse
+        self._doubts: defaultdict[ServerId, list[int]] = defaultdict(list)
+        """Those that servers have told of, until they are saved. Other cells learn of them from the store."""
+        links.on_dispute, links.on_accused, links.on_doubts = self._dispute, self._accuse, self._doubt
 
     async def announce(self) -> None:
         """For servers that have connected since. It is apart from `review`, which waits for the store."""
@@ -77,6 +80,11 @@ class Vetting:
         for (server, number), reason in list(self._unsaved.items()):
             await self._standings.dispute(server, reason, number, overrule=reason != _HEARSAY)
             del self._unsaved[server, number]
+        for server, numbers in list(self._doubts.items()):
+            saved = numbers.copy()
+            await self._standings.note_doubts(server, saved)
+            if numbers == saved:
+                del self._doubts[server]
         while self._acquitted and self._acquitted[0] not in self._unsaved:
             await self._standings.acquit(*self._acquitted[0])
             del self._acquitted[0]
@@ -87,6 +95,7 @@ class Vetting:
         if links.tenures != stored.tenures:
             for server, tenure in (dict.fromkeys(links.tenures, Tenure()) | stored.tenures).items():
                 links.note_tenure(server, tenure, began)
+        links.fleet.note(stored)
         for server, number in earlier:
             links.doubt(server.firm, [(server.number, number)])
         links.suspend(self._reasons() | stored.disputes)
@@ -101,7 +110,7 @@ class Vetting:
             link, tenure = links.servers.get(server), stored.tenures.get(server, Tenure())
             hello = link.hello if link else None
             if hello and hello.has_served and hello.process not in tenure.seated + tenure.spent:
-                await self._standings.take_number(server, hello.process, ())
+                await self._standings.take_number(server, hello.process, (), hello.marks)
 
     async def save_caps(self) -> None:
         """It is apart from `review`, for which commits wait."""
@@ -134,6 +143,11 @@ class Vetting:
             elif len(self._known[server]) < _MOST_HEARD or server not in self._links.disputed:
                 self._note(server, number, _HEARSAY)
         self._links.suspend(self._reasons() | self._links.disputed)
+
+    def _doubt(self, firm: str, news: frozenset[Doubt]) -> None:
+        for server, number in news:
+            self._doubts[ServerId(firm, server)].append(number)
+        self.hurry.set()
 
     def _expect(self, stored: dict[ServerId, Cap]) -> None:
         links = self._links

@@ -16,8 +16,9 @@ from enbanc.wire.feed import View
 
 async def assess(gateway: Gateway, views: Sequence[View], intervals: Sequence[Interval] = ()) -> Report:
     feeds, statuses = gateway.coordinators.feeds, [view.status for view in views]
-    roster, (expected, (unheard, missed), expiries), damage, is_restored = await asyncio.gather(
+    roster, expected, ((unheard, missed), expiries), damage, is_restored = await asyncio.gather(
         gateway.store.rosters.current(),
+        servers.expected(gateway.store),
         noted(gateway),
         gateway.damage.problems(),
         gateway.store.accounts.is_everybody_masked(),
@@ -39,13 +40,11 @@ async def assess(gateway: Gateway, views: Sequence[View], intervals: Sequence[In
     return report(roster, views, expected, intervals, gauges, time.time(), feeds.silences, found, unheard)
 
 
-async def noted(gateway: Gateway) -> tuple[servers.Servers, tuple[set[str], list[Concern]], dict[str, float]]:
+async def noted(gateway: Gateway) -> tuple[tuple[set[str], list[Concern]], dict[str, float]]:
     """What the store remembers for the report, once it has been told what is new."""
     feeds = gateway.coordinators.feeds
-    serving = {name for name, server in feeds.servers.items() if server.state == "serving"}
     own = {name: expiry() for name, expiry in gateway.metrics.expiries.items()}
     return await asyncio.gather(
-        servers.expected(gateway.store, serving),
         servers.missed_nodes(gateway.store, feeds.statuses, gateway.coordinators.name),
         certificates.of_gateways(gateway.store, own, time.time()),
     )

@@ -12,14 +12,14 @@ from enbanc.store import Store
 from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
-_SERVERS, _COORDINATORS, _GATEWAYS = "servers", "served coordinators", "served gateways"
+_COORDINATORS, _GATEWAYS = "served coordinators", "served gateways"
 Servers = set[tuple[str, int]]
 """Each server's firm and number."""
 
 
-async def expected(store: Store, serving: Servers) -> Servers:
-    """Every server that has served and was not forgotten. Notes any that serve for the first time."""
-    return await _note(store, _SERVERS, serving)
+async def expected(store: Store) -> Servers:
+    """Every server that has served, unless it was stopped, replaced or forgotten."""
+    return set((await Standings(store).read()).expected())
 
 
 async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> tuple[set[str], list[Concern]]:
@@ -44,9 +44,9 @@ async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> tu
 async def forget(store: Store, firm: str, number: int) -> bool:
     """Whether the server was expected. It is again if it comes back."""
     standings, server = Standings(store), ServerId(firm, number)
-    found = server in (await standings.read()).caps
-    await standings.forget_cap(server)
-    for document in (_SERVERS, _COORDINATORS, _GATEWAYS):
+    if found := server in (await standings.read()).caps:
+        await standings.forget(server)
+    for document in (_COORDINATORS, _GATEWAYS):
         if server in (known := await _load(store, document)):
             await _save(store, document, known - {server})
             found = True

@@ -115,12 +115,12 @@ def mirror_of(model: Model, server: int, sessions: int, tokens: int) -> Mirror:
 
 async def _serve(config: WorkerConfig, root: bytes, options: argparse.Namespace) -> Result:
     model = Heavy(copies=options.copy, in_python=options.python)
-    mirror = mirror_of(model, config.server, _SESSIONS, _TOKENS)
+    mirror = mirror_of(model, number := config.server or 0, _SESSIONS, _TOKENS)
     spare = mirror_of(model, 0, 1, 2).forest
     books.warm(spare.slots, spare.tokens)
     exchange = Exchange({0: mirror}, Tuning())
     twins = Twins(config, exchange, lambda _: None, lambda: None, lambda: True)
-    twins.trust(root)
+    twins.trust(root, number)
     loop, thread, stalls = asyncio.get_running_loop(), ThreadPoolExecutor(1), [0.0]
 
     def run_pass(before: list[Chore], after: list[Chore]) -> float:

@@ -3,8 +3,9 @@
 import contextlib
 import re
 import string
+import time
 from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
-from typing import NamedTuple, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ _CAP, _TENURE, _SETTLED = "standing/cap/", "standing/tenure/", "settled/"
 _NUMBERED = re.compile(f"(?:{DISPUTE}|{_SETTLED})(.+)/([0-9]+)/([0-9]+)")
 _REMEMBERED = 8
 """Of a server's processes, and of its disputes."""
+_DOUBTS = 64
 _Fact = TypeVar("_Fact")
 _CONTENT = checked("documents", "content")
 _DISPUTES = f"SELECT name, {_CONTENT}, CAST(NULL AS TEXT) FROM documents WHERE {is_dispute('name')}"
@@ -30,15 +32,18 @@ _OTHERS = f"""SELECT name, content, NULL FROM documents WHERE name LIKE 'standin
 _IS_NEW = "{position}($1, mark) = 0"
 _MARKS = f"SELECT prefix, CASE WHEN {_IS_NEW} THEN {{no_bytes}} END, mark FROM standing_marks"
 """A mark that `$1` lists has no content."""
+_UNDER_PREFIX = f"""name BETWEEN prefix || '0' AND prefix || '{"9" * 20}'
+                    AND ({prefix_of("name")} = prefix) IS TRUE AND {_SOUND}"""
 _MARKED_ANEW = f"""SELECT name, content, NULL FROM standing_marks CROSS JOIN documents
-                   WHERE {_IS_NEW} AND name BETWEEN prefix || '0' AND prefix || '{"9" * 20}'
-                   AND ({prefix_of("name")} = prefix) IS TRUE AND {_SOUND}"""
+                   WHERE {_IS_NEW} AND {_UNDER_PREFIX}"""
+_OF_FIRM = f"""SELECT name, content, NULL FROM (SELECT CAST($1 AS TEXT) AS prefix) AS firm
+               CROSS JOIN documents WHERE {_UNDER_PREFIX}"""
 _NONE_LOST = f"""(SELECT 'documents ' || i.id FROM inventory AS i WHERE {is_dispute("i.id")}
                   AND (i.kind = 'documents') IS TRUE AND {absent("documents")} LIMIT 1)"""
 """A cap or a tenure needs no proof, since its server will say it again."""
-_STANDING, _WITH_MARKS, _CHANGES = (
+_STANDING, _WITH_MARKS, _CHANGES, _ONE_FIRM = (
     proving(" UNION ALL ".join([_DISPUTES, *parts]), [_NONE_LOST])
-    for parts in ([_OTHERS], [_OTHERS, _MARKS], [_MARKED_ANEW, _MARKS])
+    for parts in ([_OTHERS], [_OTHERS, _MARKS], [_MARKED_ANEW, _MARKS], [_OF_FIRM])
 )
 """Each is one statement, so that disputes, tenures and marks are of one moment."""
 _READINGS_BY_MARKS = 240
@@ -61,14 +66,41 @@ class Cap(msgspec.Struct, frozen=True):
     models: frozenset[str]
 
 
-class Tenure(msgspec.Struct, frozen=True):
-    """Which processes have served under a server's number, the latest first."""
+Presence = Literal["joined", "leaving", "left", "lost"]
+"""A server has `left` if its firm stopped it, or if it was `lost` and then replaced or forgotten."""
+
+
+class Tenure(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Who has a server's number, and who has had it."""
 
     seated: tuple[int, ...] = ()
+    """The processes that have served under it, the latest first."""
     spent: tuple[int, ...] = ()
     """Those from before a dispute that no hearing cleared. No check of another process vouches for them."""
     disputes: tuple[int, ...] = ()
     """The numbers of its latest, settled or not, for the twins that were away and still have its states."""
+    doubts: tuple[int, ...] = ()
+    """Likewise those of the latest doubts that servers have told of, for the other cells."""
+    allotted: int | None = None
+    """The process that has been given the number, and has not served yet."""
+    marks: tuple[str, ...] = ()
+    """By which its server is known again after a restart."""
+    presence: Presence = "joined"
+    came_at: float = 0.0
+    left_at: float = 0.0
+    """In Unix time, when a newcomer last got the number, and when its server last left."""
+    strength: int = 0
+    """If it is lost: how many servers its firm ran with it."""
+
+    @property
+    def latest(self) -> int | None:
+        """The process that last served."""
+        return next(iter(self.seated + self.spent), None)
+
+    @property
+    def occupants(self) -> frozenset[int]:
+        """The processes that may still be using the number."""
+        return frozenset(filter(None, (self.allotted, self.presence != "left" and self.latest)))
 
     @property
     def holder(self) -> int | None:
@@ -81,6 +113,15 @@ class Standing(NamedTuple):
     """The servers that must not be used, and why."""
     caps: dict[ServerId, Cap]
     tenures: dict[ServerId, Tenure]
+
+    def expected(self) -> set[ServerId]:
+        """Those that have served, and whose absence is a fault. One in dispute is never simply gone."""
+        return {
+            server
+            for server, tenure in self.tenures.items()
+            if server in self.caps and tenure.latest is not None
+            if tenure.presence in ("joined", "lost") or server in self.disputes
+        }
 
 
 def _with_latest(number: int, earlier: tuple[int, ...]) -> tuple[int, ...]:
@@ -169,6 +210,10 @@ class Standings:
     async def read(self) -> Standing:
         return _decoded(proven(await self._store.database.read(_STANDING)))
 
+    async def of_firm(self, firm: str) -> Standing:
+        """Its tenures, and every firm's disputes."""
+        return _decoded(proven(await self._store.database.read_urgently(_ONE_FIRM, f"{_TENURE}{firm}/")))
+
     async def all_disputes(self) -> list[tuple[ServerId, int]]:
         """With their numbers, settled or not. Tenures lack those that 0.4 saved. A wrong one does no harm."""
         sql = f"SELECT name, content FROM documents WHERE name LIKE '{DISPUTE}%' OR name LIKE '{_SETTLED}%'"
@@ -203,7 +248,9 @@ class Standings:
 
     async def settle(self, server: ServerId) -> None:
         """Trust the server again, in any process that has not served yet."""
-        await self._revise(server, lambda old: Tenure((), old.seated + old.spent[:_REMEMBERED], old.disputes))
+        await self._revise(
+            server, lambda old: replace(old, seated=(), spent=old.seated + old.spent[:_REMEMBERED])
+        )
         registry = self._store.registry
         for number in set((await registry.get(f"{DISPUTE}{server}") or b"").split(b"\0")[1::2]):
             await registry.put(f"{_SETTLED}{server}/{int(number)}", b"")
@@ -227,13 +274,39 @@ class Standings:
     async def forget_cap(self, server: ServerId) -> None:
         await self._store.registry.delete(f"{_CAP}{server}")
 
-    async def take_number(self, server: ServerId, process: int, running: Container[int | None]) -> Tenure:
+    async def forget(self, server: ServerId) -> None:
+        """It is gone for good. If it is in dispute, it stays so."""
+        await self.forget_cap(server)
+        await self._revise(
+            server, lambda old: replace(old, presence="left", left_at=time.time()) if old.latest else old
+        )
+
+    async def note_leaving(self, server: ServerId, process: int) -> None:
+        await self._revise(
+            server, lambda old: replace(old, presence="leaving") if process in old.occupants else old
+        )
+
+    async def note_doubts(self, server: ServerId, numbers: Sequence[int]) -> None:
+        def noted(old: Tenure) -> Tenure:
+            news = [number for number in numbers if number not in old.doubts + old.disputes]
+            return replace(old, doubts=(*news[:_REMEMBERED], *old.doubts)[:_DOUBTS])
+
+        await self._revise(server, noted)
+
+    async def swap(self, server: ServerId, old: Tenure, new: Tenure) -> bool:
+        """Only if its tenure is still `old`. Returns whether it is `new` now."""
+        return await self._revise(server, lambda found: new if found == old else found) == new
+
+    async def take_number(
+        self, server: ServerId, process: int, running: Container[int | None], marks: tuple[str, ...] = ()
+    ) -> Tenure:
         """Make `process` the holder, unless it is spent or the holder is `running`."""
 
         def taken(old: Tenure) -> Tenure:
             if process in old.spent or old.holder in running:
                 return old
-            return replace(old, seated=_with_latest(process, old.seated))
+            seated = _with_latest(process, old.seated)
+            return replace(old, seated=seated, allotted=None, marks=marks or old.marks, presence="joined")
 
         return await self._revise(server, taken)
 

@@ -17,7 +17,9 @@ from enbanc.config import WorkerConfig
 from enbanc.errors import Explained
 from enbanc.files import write_private
 from enbanc.wire.frames import VERSION
+from enbanc.worker.notes_folder import notes_folder
 from enbanc.worker.status.snapshot import Snapshot
+from enbanc.worker.status.words import name_of
 
 _HOST = "127.0.0.1"
 _PATIENCE_S = 20.0
@@ -32,9 +34,9 @@ class _Contact(msgspec.Struct):
     secret: bytes
 
 
-def contact_file(identity: Path, server: int) -> Path:
+def contact_file(folder: Path, server: int | str | None) -> Path:
     """A server that waits for an upgrade shares the folder and the number with the one that it replaces."""
-    return identity / f"status-{server}.v{VERSION}.json"
+    return folder / f"status-{'new' if server is None else server}.v{VERSION}.json"
 
 
 async def answer_locally(file: Path, look: Callable[[], Awaitable[Snapshot]]) -> None:
@@ -56,17 +58,36 @@ async def answer_locally(file: Path, look: Callable[[], Awaitable[Snapshot]]) ->
 
 
 async def ask_locally(config: WorkerConfig) -> Snapshot:
-    name, file = f"{config.firm}/{config.server}", contact_file(Path(config.identity), config.server)
+    """Settings with no number will do if only one server here runs from their identity."""
+    name, folder = name_of(config.firm, config.server), notes_folder(Path(config.identity))
+    pattern = contact_file(folder, "*" if config.server is None else config.server).name
     try:
-        contact = msgspec.json.decode(file.read_bytes(), type=_Contact)
+        files = await asyncio.to_thread(lambda: [x for x in folder.iterdir() if x.match(pattern)])
         async with asyncio.timeout(_PATIENCE_S):
-            reader, writer = await asyncio.open_connection(_HOST, contact.port)
-            with contextlib.closing(writer):
-                writer.write(contact.secret)
-                return msgspec.json.decode(await reader.readline(), type=Snapshot)
-    except PermissionError:
-        raise NoAnswer(f"{file} cannot be read; run this as the server's own user") from None
+            found = [each for each in await asyncio.gather(*map(_ask, files)) if each]
+    except PermissionError as error:
+        raise NoAnswer(f"{error.filename} cannot be read; run this as the server's own user") from None
     except TimeoutError:
         raise NoAnswer(f"{name} has not answered for {_PATIENCE_S:g} s; it may be frozen") from None
+    except OSError:
+        found = []
+    if not found:
+        raise NoAnswer(f"{name} is not running on this machine, or is still loading its model")
+    if len(found) > 1:
+        numbers = ", ".join(map(str, sorted(each.server for each in found if each.server is not None)))
+        raise NoAnswer(f"several servers of {config.firm} run here; give --server one of {numbers}")
+    return found[0]
+
+
+async def _ask(file: Path) -> Snapshot | None:
+    """None if the file is of a server that has ended."""
+    try:
+        contact = msgspec.json.decode(await asyncio.to_thread(file.read_bytes), type=_Contact)
+        reader, writer = await asyncio.open_connection(_HOST, contact.port)
+        with contextlib.closing(writer):
+            writer.write(contact.secret)
+            return msgspec.json.decode(await reader.readline(), type=Snapshot)
+    except PermissionError:
+        raise
     except (OSError, ValueError):
-        raise NoAnswer(f"{name} is not running on this machine, or is still loading its model") from None
+        return None

@@ -1,4 +1,4 @@
-"""A server's own port for Prometheus."""
+"""A server's own port for Prometheus, and for whatever starts and stops it."""
 
 import asyncio
 from collections.abc import Callable, Iterator
@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from enbanc.wire import address
 from enbanc.worker.status.snapshot import Snapshot
+from enbanc.worker.status.words import describe
 
 _RETRY_S = 10.0
 _GAUGES = {
@@ -63,7 +64,16 @@ async def serve_metrics(where: str, look: Callable[[], Snapshot]) -> None:
         kind = "text/plain; version=0.0.4; charset=utf-8"
         return web.Response(body=generate_latest(registry), headers={"Content-Type": kind})
 
+    async def ready(_: web.Request) -> web.Response:
+        now = look()
+        return web.Response(status=200 if now.is_ready else 503, text=f"{next(describe(now))}\n")
+
+    async def health(_: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
     app = web.Application()
+    app.router.add_get("/ready", ready)
+    app.router.add_get("/health", health)
     app.router.add_get("/metrics", metrics)
     await (runner := web.AppRunner(app, access_log=None, shutdown_timeout=0.1)).setup()
     try:

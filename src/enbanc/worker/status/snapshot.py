@@ -23,7 +23,8 @@ class ModelRoom(msgspec.Struct, frozen=True):
 
 class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     firm: str
-    server: int
+    server: int | None
+    """None until it has been given a number."""
     release: str
     leaving: bool
     coordinators: int
@@ -45,6 +46,10 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     expires_at: float
     twin_faults: dict[int, LinkFault] = {}
     stopping: Stopping = "unknown"
+
+    @property
+    def is_ready(self) -> bool:
+        return bool(self.coordinators) and not self.leaving
 
     @property
     def can_stop(self) -> bool:

@@ -29,9 +29,8 @@ class Watch:
 
     async def run(self) -> None:
         config = self._worker.config
-        contact = contact_file(self._worker.credentials.folder, config.server)
         async with asyncio.TaskGroup() as group:
-            group.create_task(answer_locally(contact, self._with_stopping))
+            group.create_task(self._answer())
             if where := config.metrics:
                 from enbanc.worker.status.metrics import serve_metrics  # Only this needs a web server.
 
@@ -39,6 +38,18 @@ class Watch:
             while True:
                 await asyncio.sleep(until_tick(MARK_S))
                 self._worker.timesheet.mark(time.monotonic())
+
+    async def _answer(self) -> None:
+        worker = self._worker
+        if worker.number is None:
+            waiting = asyncio.create_task(
+                answer_locally(contact_file(worker.folder, None), self._with_stopping)
+            )
+            try:
+                await worker.numbered.wait()
+            finally:
+                waiting.cancel()
+        await answer_locally(contact_file(worker.folder, worker.number), self._with_stopping)
 
     async def _with_stopping(self) -> Snapshot:
         """Only the coordinators know who could take over, so the next reports ask them."""
@@ -62,7 +73,7 @@ class Watch:
         pools = {model: worker.holdings.pool(model) for model in sorted(held)}
         return Snapshot(
             firm=worker.config.firm,
-            server=worker.config.server,
+            server=worker.number,
             release=RELEASE,
             leaving=worker.scorer.leaving,
             coordinators=len({uplink for uplink, *_ in worker.routes.values()}),

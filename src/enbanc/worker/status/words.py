@@ -25,9 +25,14 @@ _STOPPING: dict[Stopping, str] = {
 }
 
 
+def name_of(firm: str, number: int | None) -> str:
+    return f"A server of {firm}" if number is None else f"{firm}/{number}"
+
+
 def describe(now: Snapshot) -> Iterator[str]:
     state = "is stopping" if now.leaving else "is serving" if now.coordinators else "is not in use"
-    yield f"{now.firm}/{now.server} {state}. Coordinators: {now.coordinators}. Release: {now.release}."
+    name = name_of(now.firm, now.server)
+    yield f"{name} {state}. Coordinators: {now.coordinators}. Release: {now.release}."
     for twin, fault in now.twin_faults.items():
         yield f"{_FAULTS[fault]} {now.firm}/{twin}."
     yield f"\nIts time in the last {(whole_s := sum(now.recent_s.values())):.0f} s"

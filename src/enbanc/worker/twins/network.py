@@ -1,13 +1,14 @@
 """A server's connections to its twins, and its watch over them.
 
-Each server dials every other at the address in its own settings, and sends only there. So its states go
-nowhere that the firm has not named, whatever a coordinator says and whoever holds a certificate.
+Each server dials the twins of its cells, at the addresses in its own settings, and sends only there. So its
+states go nowhere that the firm has not named, whatever a coordinator says and whoever holds a certificate.
 
 Each is watched by the next in order of number, and its beats to that one say when the next is due. One that
 misses that is reported as frozen.
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 import secrets
@@ -22,17 +23,28 @@ import structlog
 
 from enbanc.config import WorkerConfig
 from enbanc.forest.errors import ProtocolError
-from enbanc.sockets import accept, open_listeners
+from enbanc.sockets import accept, addresses_of, open_listeners
 from enbanc.tuning import Tuning
 from enbanc.wire import address
 from enbanc.wire.channel import Channel, Guard
-from enbanc.wire.dialling import dial
+from enbanc.wire.dialling import connect
 from enbanc.wire.identity.credentials import Credentials, Role
 from enbanc.wire.link import Frozen, Linked
-from enbanc.wire.twins import MAX_IN_BEAT, MAX_MESSAGE, TICKET_BYTES, Beat, Doubt, Greeting, LinkFault, Parcel
+from enbanc.wire.twins import (
+    MAX_IN_BEAT,
+    MAX_MESSAGE,
+    MAX_TWINS,
+    TICKET_BYTES,
+    Beat,
+    Doubt,
+    Greeting,
+    LinkFault,
+    Parcel,
+)
 from enbanc.worker.twins import bulk
 from enbanc.worker.twins.exchange import Exchange
 from enbanc.worker.twins.port import Port
+from enbanc.worker.twins.search import Search
 
 _INBOX: msgspec.msgpack.Decoder[Greeting | Beat] = msgspec.msgpack.Decoder(Greeting | Beat)
 _TIMEOUT_S = 4.0
@@ -43,9 +55,11 @@ _LAST_LOOK_S = 0.002
 _FALSE_S = 0.1
 """An alarm counts as false if the twin is heard within this time of it."""
 _RETRY_S = 2.0
+_SEEKING_S, _LOOK_UP_S = 0.05, 1.0
+"""While a twin is missing: between two rounds of dials, and two look-ups of the names."""
 _ADMIT_S = 10.0
 _LAST_WORD_S = 2.0
-_DOUBTS_IN_GREETING = 64
+_DOUBTS_IN_GREETING, _MAX_GREETING = 64, 2048
 _log = structlog.get_logger()
 
 
@@ -67,7 +81,13 @@ class Twins:
         self.config, self._exchange, self._tuning = config, exchange, Tuning()
         self._tell, self._wake, self._has_sessions = tell, wake, has_sessions
         self._port = Port(config.state_us / 1e6)
-        self._root: asyncio.Queue[bytes] = asyncio.Queue(1)
+        self.number = 0
+        self._root, self._admitted = b"", asyncio.Event()
+        self._search, self._changed = Search(0), asyncio.Event()
+        self._calls: dict[str, asyncio.Task[None]] = {}
+        """By address."""
+        self._unknown: dict[int, str] = {}
+        """Why each entry of `twins` last had no address."""
         self.outgoing: dict[int, _Outgoing] = {}
         self.incoming: dict[int, _Incoming] = {}
         self.inflows: dict[bytes, bulk.Inflow] = {}
@@ -79,23 +99,35 @@ class Twins:
         """Whether work between passes may have packed a parcel, and its probe has yet to end."""
         self.on_doubts: Callable[[frozenset[Doubt]], None] = lambda _: None
 
-    def trust(self, firms_root: bytes) -> None:
-        """The root that signs firms' certificates, which only coordinators have at first."""
-        if self._root.empty():
-            self._root.put_nowait(firms_root)
+    def trust(self, firms_root: bytes, number: int) -> None:
+        """The root that signs firms' certificates, and this server's number. Coordinators give both."""
+        if not self._admitted.is_set():
+            wanted, self._search = self._search.wanted, Search(number)
+            self._root, self.number, self._search.wanted = firms_root, number, wanted
+            self._admitted.set()
+
+    def keep_to(self, twins: frozenset[int] | None) -> None:
+        """Have links to these only, or with None to all that the settings lead to."""
+        self._search.wanted = None if twins is None else frozenset(n for n in twins if n < MAX_TWINS)
+        for number, line in list(self.outgoing.items()):
+            if not self._search.wants(number):
+                line.close("it has no cell in common with this server")
+        self._changed.set()
 
     async def run(self, credentials: Credentials) -> None:
-        config = self.config
-        if not config.twins:
+        if not self.config.twins:
             return
-        guard = Guard(Credentials(credentials.folder, Role.FIRM, await self._root.get()), (Role.FIRM,))
+        await self._admitted.wait()
+        if self.number >= MAX_TWINS:
+            _log.warning(f"only servers numbered under {MAX_TWINS} have twins, so this one reads every text")
+            return
+        guard = Guard(Credentials(credentials.folder, Role.FIRM, self._root), (Role.FIRM,))
         listeners = await self._listen()
         try:
             async with asyncio.TaskGroup() as group:
-                for number in set(range(len(config.twins))) - {config.server}:
-                    group.create_task(self._dial(number, guard))
                 for listener in listeners:
                     group.create_task(self._accept(listener, group, guard))
+                await self._seek(group, guard, {address.join(*x.getsockname()[:2]) for x in listeners})
         finally:
             for listener in listeners:
                 listener.close()
@@ -112,7 +144,13 @@ class Twins:
 
     def greeting(self, ticket: bytes) -> Greeting:
         doubts = itertools.islice(self._exchange.doubts, _DOUBTS_IN_GREETING)
-        return Greeting(self.config.server, ticket, frozenset(doubts))
+        wanted = self._search.wanted
+        return Greeting(self.number, ticket, frozenset(doubts), wanted and wanted.difference(self.outgoing))
+
+    def meet(self, where: str, number: int) -> bool:
+        """That twin has answered there. Returns whether a link to it is wanted."""
+        self._search.places[where].number = number
+        return self._search.wants(number)
 
     def tell_doubts(self) -> None:
         if doubts := self._exchange.doubts:
@@ -121,7 +159,7 @@ class Twins:
 
     def faults(self) -> dict[int, LinkFault]:
         """By twin. One that is itself down or frozen shows here too, and only coordinators can tell that."""
-        cut = set(range(len(self.config.twins))) - {self.config.server} - self._exchange.linked
+        cut = self._search.lacks(self._exchange.linked) if self.config.twins else set()
         slow = self._exchange.slow(time.monotonic())
         return {number: "cut" if number in cut else "slow" for number in sorted([*cut, *slow])}
 
@@ -185,16 +223,55 @@ class Twins:
         return linked
 
     async def _listen(self) -> list[socket.socket]:
-        where, complaint = self.config.twins[self.config.server], ""
+        complaint = ""
         while True:
             try:
-                return await open_listeners(*address.split(where))
+                return await self._open_port()
             except OSError as error:
                 if complaint != (complaint := str(error)):
-                    _log.error(
-                        "twins cannot connect, so texts are read twice", listen=where, reason=complaint
-                    )
+                    _log.error("twins cannot connect, so texts are read twice", reason=complaint)
             await asyncio.sleep(_RETRY_S)
+
+    async def _open_port(self) -> list[socket.socket]:
+        """At the entry that a fixed number picks, or else the first free address of this machine."""
+        entries, fixed = self.config.twins, self.config.server
+        if fixed is not None and fixed < len(entries):
+            return await open_listeners(*address.split(entries[fixed]))
+        guesses = await self._look_up()
+        for where in sorted(guesses, key=lambda where: guesses[where] != self.number):
+            with contextlib.suppress(OSError):
+                return await open_listeners(*address.split(where))
+        raise OSError(f"none of the {len(guesses)} addresses in `twins` is this machine's and free")
+
+    async def _look_up(self) -> dict[str, int | None]:
+        """Every address that the settings lead to. An entry's place in a list is a guess at its number."""
+        entries = [address.split(entry) for entry in self.config.twins]
+        found = await asyncio.gather(*(addresses_of(*entry) for entry in entries), return_exceptions=True)
+        guesses: dict[str, int | None] = {}
+        for at, ((_, port), hosts) in enumerate(zip(entries, found, strict=True)):
+            if isinstance(hosts, BaseException):
+                if self._unknown.get(at) != str(hosts):
+                    _log.warning("a name in `twins` leads nowhere", reason=str(hosts))
+                self._unknown[at] = str(hosts)
+                continue
+            is_hint = len(hosts) == 1 and len(entries) > 1 and at < MAX_TWINS
+            guesses |= {address.join(host, port): at if is_hint else None for host in hosts}
+        return guesses
+
+    async def _seek(self, group: asyncio.TaskGroup, guard: Guard, own: set[str]) -> NoReturn:
+        search, looked_at = self._search, -math.inf
+        while True:
+            self._changed.clear()
+            seeking = bool(search.lacks(self.outgoing))
+            if (seeking or search.wanted is None) and time.monotonic() >= looked_at + _LOOK_UP_S:
+                guesses, looked_at = await self._look_up(), time.monotonic()
+                others = {where: guess for where, guess in guesses.items() if where not in own}
+                search.learn({k: None if v == self.number else v for k, v in others.items()}, self._calls)
+            for where in list(search.due(self.outgoing, self._calls, time.monotonic())):
+                self._calls[where] = group.create_task(self._call(where, guard))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SEEKING_S if search.lacks(self.outgoing) else _LOOK_UP_S):
+                    await self._changed.wait()
 
     async def _accept(self, listener: socket.socket, group: asyncio.TaskGroup, guard: Guard) -> NoReturn:
         while True:
@@ -214,8 +291,18 @@ class Twins:
             except (OSError, ProtocolError) as error:
                 _log.debug("a connection to the twins' port is refused", reason=repr(error))
 
-    async def _dial(self, number: int, guard: Guard) -> NoReturn:
-        await dial(self.config.twins[number], lambda: _Outgoing(self, guard, number))
+    async def _call(self, where: str, guard: Guard) -> None:
+        began, line, backoff = (
+            time.monotonic(),
+            _Outgoing(self, guard, where),
+            self._search.places[where].backoff,
+        )
+        reason = await connect(where, line)
+        backoff.ended(began, time.monotonic(), line)
+        if line.number is None or self._search.wants(line.number):
+            backoff.complain(where, reason)
+        del self._calls[where]
+        self._changed.set()
 
     def _renew(self) -> None:
         """A pass that takes far longer than expected may never end, so the beats stop."""
@@ -229,7 +316,7 @@ class Twins:
             self._timer.cancel()
         if not self._exchange.linked:
             return
-        now, watcher = time.monotonic(), watcher_of(self.config.server, self._exchange.linked)
+        now, watcher = time.monotonic(), watcher_of(self.number, self._exchange.linked)
         proven = not (self._passing or self.unproven)
         for number, beat in list(self._exchange.beats(now, next_s, watcher, parcels=proven)):
             self._port.send(beat, now)
@@ -240,7 +327,9 @@ class Twins:
 
 class _Line(Channel[Greeting | Beat]):
     def __init__(self, twins: Twins, guard: Guard) -> None:
-        super().__init__(_INBOX, guard, timeout_s=_TIMEOUT_S, max_message=1024, max_queue=MAX_MESSAGE)
+        super().__init__(
+            _INBOX, guard, timeout_s=_TIMEOUT_S, max_message=_MAX_GREETING, max_queue=MAX_MESSAGE
+        )
         self._twins = twins
 
     def is_of_firm(self) -> bool:
@@ -250,10 +339,11 @@ class _Line(Channel[Greeting | Beat]):
 
 
 class _Outgoing(_Line):
-    def __init__(self, twins: Twins, guard: Guard, number: int) -> None:
+    def __init__(self, twins: Twins, guard: Guard, where: str) -> None:
         super().__init__(twins, guard)
-        self._number, self._ticket = number, secrets.token_bytes(TICKET_BYTES)
-        self._outflow = bulk.Outflow(self, self._ticket, twins.config.twins[number])
+        self.number: int | None = None
+        self._where, self._ticket = where, secrets.token_bytes(TICKET_BYTES)
+        self._outflow = bulk.Outflow(self, self._ticket, where)
 
     def send_beat(self, beat: Beat) -> None:
         for parcel in beat.parcels:
@@ -266,17 +356,21 @@ class _Outgoing(_Line):
             self.send(self._twins.greeting(self._ticket))
 
     def on_message(self, message: Greeting | Beat) -> None:
-        if message != Greeting(self._number):
-            raise ProtocolError(f"server {self._number} is not the one at its address in `twins`")
-        self._twins.outgoing[self._number] = self
-        self._twins.tell_doubts()
-        self._twins.review(self._number)
+        if not isinstance(message, Greeting) or self.number is not None:
+            raise ProtocolError(f"an unexpected {type(message).__name__}")
+        twins, self.number = self._twins, message.server
+        if not twins.meet(self._where, self.number) or self.number in twins.outgoing:
+            self.close("it is not one that this server lacks")
+            return
+        twins.outgoing[self.number] = self
+        twins.tell_doubts()
+        twins.review(self.number)
 
     def on_close(self, reason: str) -> None:
         self._outflow.close()
-        if self._twins.outgoing.get(self._number) is self:
-            del self._twins.outgoing[self._number]
-            self._twins.review(self._number)
+        if self.number is not None and self._twins.outgoing.get(self.number) is self:
+            del self._twins.outgoing[self.number]
+            self._twins.review(self.number)
 
 
 class _Incoming(_Line):
@@ -293,7 +387,7 @@ class _Incoming(_Line):
         self.is_of_firm()
 
     def on_message(self, message: Greeting | Beat) -> None:
-        twins, config = self._twins, self._twins.config
+        twins = self._twins
         match message:
             case Beat(doubts=doubts) if doubts and self._number is not None:
                 twins.on_doubts(doubts)
@@ -308,8 +402,12 @@ class _Incoming(_Line):
                     self._expect(next_s + self._grace_s)
                 elif self._alarm:
                     self._alarm.cancel()
-            case Greeting(number) if self._number is None and config.server != number < len(config.twins):
+            case Greeting(number, seeks=seeks) if self._number is None:
                 twins.on_doubts(message.doubts)
+                if number == twins.number or not (seeks is None or twins.number in seeks):
+                    self.send(Greeting(twins.number))
+                    self.close("it seeks another", flush=True)
+                    return
                 if former := twins.incoming.get(number):
                     former.close("it has connected again")
                 self._number, self.frames.max_message, twins.incoming[number] = number, MAX_MESSAGE, self
@@ -317,7 +415,7 @@ class _Incoming(_Line):
                 self._inflow = twins.inflows[ticket] = bulk.Inflow(
                     self, ticket, partial(twins.receive, number)
                 )
-                self.send(Greeting(config.server))
+                self.send(Greeting(twins.number))
                 twins.review(number)
             case _:
                 raise ProtocolError(f"an unexpected {type(message).__name__}")
