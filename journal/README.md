@@ -104,7 +104,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [thoughts](thoughts.md) | A thought is stored as tokens, and cut from the clause where tokens become text | Yes |
 | [template-switches](template-switches.md) | A switch is accepted only if rendering shows that it works, or that it asks for nothing | Yes |
 | [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
-| [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | Yes |
+| [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | The queue does. For who starts, see the next |
+| [admission-by-costs](admission-by-costs.md) | A cell takes a session while its seats, reading and memory fit, by costs that admission cannot change | Yes |
 | [slow-drafts](slow-drafts.md) | Sessions' accounts and the status come from the same samples | Yes |
 | [metrics](metrics.md) | The accepting gateway times a session | Yes |
 | [usage](usage.md) | An ending inserts an entry, which gateways add up | Yes |

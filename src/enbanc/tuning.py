@@ -154,7 +154,7 @@ class Tuning:
     session_tokens: float = 50
     """Added to each session's tokens when sessions are ranked by urgency for each token."""
 
-    # How many sessions run: gateway/queue/, journal/overload.md
+    # How many sessions run: gateway/queue/, journal/admission-by-costs.md
     headroom: float = 1.3
     """The mean speed that admission keeps, as a multiple of the floor, which is for the slowest."""
     bulk_share: float = 0.03

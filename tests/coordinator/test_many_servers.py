@@ -11,7 +11,6 @@ import pytest
 from enbanc.coordinator.firms import door
 from enbanc.coordinator.firms.links import Downlink
 from enbanc.coordinator.placement.loads import SERVER, other_than
-from enbanc.gateway.queue.forecast import Forecast, Reader
 from enbanc.sockets import open_listeners
 from enbanc.wire import address
 from enbanc.wire.link import ServerReport
@@ -62,12 +61,3 @@ async def test_a_resting_server_is_excused_only_for_its_rest(court: Court, monke
     with monkeypatch.context() as patched:
         patched.setattr(time, "monotonic", lambda: later)
         assert line.state == "silent"
-
-
-def test_a_cold_cluster_is_taken_to_bear_as_much_more_as_its_smallest_firm_has_servers():
-    def output(*servers: int) -> float:
-        forecast = Forecast(13)
-        forecast.note_readers((Reader(str(at), n, 0, 0) for at, x in enumerate(servers) for n in range(x)), 1)
-        return forecast.output
-
-    assert output(20, 30) == 5 * output(4, 30) == 5 * output(1, 1)

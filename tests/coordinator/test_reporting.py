@@ -52,17 +52,15 @@ async def test_only_changes_are_sent_and_they_add_up_to_the_whole(court: Court, 
 
     def states() -> dict[int, str]:
         news = reporter.look(links.values(), 0)
-        assert len(news.changed) + len(news.gone) + len(news.read) == 1
+        assert len(news.changed) + len(news.gone) == 1
         feed.hear(news)
         return {number: each.state for (_, number), each in feeds.servers.items()}
 
     reporter.look(links.values(), 0)
     feed.hear(reporter.everything())
     assert list(feeds.servers.values()) == [each.status() for each in links.values()]
-    links["a", 0].on_message(ServerReport(passes=9))
+    links["a", 0].on_message(ServerReport(passes=9, read=70))
     assert reporter.look(links.values(), 0) is None
-    links["a", 0].on_message(ServerReport(read=70))
-    assert (states(), feeds.servers["a", 0].read) == (dict.fromkeys(range(3), "serving"), 70)
     links["a", 1].heard_at -= 601
     assert states() == {0: "serving", 1: "silent", 2: "serving"}
     links["a", 2].close("gone")

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.gateway.cluster.coordinators import Coordinators
-from enbanc.gateway.queue.forecast import Forecast
 from enbanc.gateway.queue.gate import Gate, Position
+from enbanc.gateway.queue.pace import Pace
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store.tables.accounts import key_id
 from enbanc.wire.feed import Cancel
@@ -120,11 +120,10 @@ async def test_a_full_queue_refuses_at_once_and_cancelling_leaves_it(rig: Rig) -
 async def test_a_long_wait_is_refused_only_once_the_queue_has_been_measured(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Forecast, "length", 1e12)
     user = await rig.client("Ada", await rig.only_gateway(max_sessions=1, queue_wait_s=30_000))
     for _ in range(3):
         await user.create()
-    monkeypatch.setattr(Gate, "queue_age_s", 1001)
+    monkeypatch.setattr(Pace, "wait_s", lambda *_: 1e12)
     await user.call("POST", "/v1/sessions", 429, json={"prompt": "The"})
 
 

@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from enbanc.gateway.queue.forecast import Forecast
 from enbanc.gateway.queue.gate import Gate
+from enbanc.gateway.queue.pace import Pace
 from enbanc.store.errors import Damaged
 from enbanc.store.tables.queue import Queue
 from tests.gateway.rig import Rig, until
@@ -14,7 +14,7 @@ from tests.gateway.test_admission import shows
 
 
 async def test_retry_after_is_at_most_five_minutes(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Forecast, "length", 1e12)
+    monkeypatch.setattr(Pace, "wait_s", lambda *_: 1e12)
     user = await rig.client("Ada", await rig.only_gateway(max_sessions=1, queue_wait_s=0))
     await user.create()
     async with user.request("POST", "/v1/sessions", json={"prompt": "The"}) as response:
@@ -54,7 +54,7 @@ async def test_a_waiter_whose_user_cannot_be_read_stops_nobody(
         return await read(self, sql, *arguments, batch=batch)
 
     monkeypatch.setattr(kind, "read", faulty)
-    assert [bool(each.firm) for each in await rig.store.queue.waiting(0, 9)] == [True, False]
+    assert [bool(each.firm) for each in await rig.store.queue.page(0, 9)] == [True, True, False]
     await rig.puppet.commit(first, [500])
     await shows(ben, second, state="running")
 
@@ -62,9 +62,7 @@ async def test_a_waiter_whose_user_cannot_be_read_stops_nobody(
 async def test_nobody_joins_a_queue_that_cannot_be_read(rig: Rig, monkeypatch: pytest.MonkeyPatch) -> None:
     user = await rig.client("Ada", await rig.only_gateway(max_sessions=1))
     await user.create()
-    monkeypatch.setattr(
-        Queue, "running", reading := AsyncMock(side_effect=Damaged("a page of live is blank"))
-    )
+    monkeypatch.setattr(Queue, "page", reading := AsyncMock(side_effect=Damaged("a page of live is blank")))
     await until(lambda: reading.call_count > 1)
     refusal = await user.call("POST", "/v1/sessions", 503, json={"prompt": "The"})
     assert refusal["error"]["code"] == "store_damaged"

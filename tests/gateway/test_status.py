@@ -13,7 +13,7 @@ from enbanc.coordinator.reporting import Reporter
 from enbanc.domain.health import Report
 from enbanc.domain.roster import Member, Roster, Vocabulary
 from enbanc.gateway.node import serving
-from enbanc.gateway.queue.gate import Gate
+from enbanc.gateway.queue.gate import Gate, News
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
@@ -174,7 +174,9 @@ async def test_with_no_coordinator_no_gateway_is_taken_for_gone(rig: Rig) -> Non
 
 def test_with_no_coordinator_the_open_sessions_are_those_in_the_store() -> None:
     gate = Gate(GatewayConfig(store="none"), Tuning())
-    gate.review(0, [Open("s", "r", "u", "f", 0, 0, 5, None, 1, "c0")], [], (), lambda _: False)
+    gate.review(
+        0, [Open("s", "r", "u", "f", 0, 0, 5, None, 1, "c0")], News(is_served=lambda _: False), lambda _: None
+    )
     assert Gauges.of([], gate).sessions == 1
 
 

@@ -174,8 +174,8 @@ async def test_the_queue_is_one_line_to_its_waiters_and_to_the_operator(rig: Rig
     first = await fill(rig)
     rig.puppet.report([], queue={first: Queued(False, 1, 500)})
     job, draft = await rig.user.create(service_tier="flex"), await rig.user.create()
-    await shows(rig.user, job, place=3)
-    assert (await rig.user.get(f"/v1/sessions/{job}"))["wait_s"] > 0
+    await shows(rig.user, job, place=3, wait_s=None)
+    await until(lambda: rig.admin.metric("enbanc_queue_wait_seconds"))
     recent = (await rig.admin.get("/v1/admin/status"))["recent"]
     assert (recent["queued"], recent["held_back"], recent["wait_s"] > 0) == (3, 1, True)
     assert [await rig.admin.metric(name) for name in ("enbanc_queued", "enbanc_queued_bulk")] == [3, 1]

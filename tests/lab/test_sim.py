@@ -44,7 +44,7 @@ def certain(firms):
 
 def speeds(lanes=1, firm=FIRM, codes=None, drafter=None, **options):
     conditions = Conditions((firm,) * 3, drafter=drafter or Drafter())
-    scenario = Scenario(conditions, Timing(3, 6, 9), coordinators=1, costs=FREE, **options)
+    scenario = Scenario(conditions, Timing(3, 6, 9), coordinators=1, costs=FREE, speed_floor=0, **options)
     records, _ = World(scenario, certain(3) if codes is None else codes, standin_tokenizer()).play(
         Same(lanes)
     )
@@ -124,7 +124,9 @@ def test_a_sure_but_useless_drafter_costs_under_a_tenth(earlier, pass_ms, positi
     codes[-1, :, :5] = [0, *map(code_of, (0.4, 0.2, 0.1, 0.05))]
 
     def slowest(**options):
-        scenario = Scenario(Conditions((firm,) * 2), Timing(Crowd.at_s, 1, 60), coordinators=1, **options)
+        scenario = Scenario(
+            Conditions((firm,) * 2), Timing(Crowd.at_s, 1, 60), coordinators=1, speed_floor=0, **options
+        )
         records, _ = World(scenario, codes, standin_tokenizer()).play(Crowd(earlier))
         return min(summarize(record).speed for record in records)
 

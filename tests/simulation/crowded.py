@@ -13,6 +13,8 @@ from enbanc.domain.session import NewSession, Session
 from enbanc.gateway.queue import admission
 from enbanc.gateway.queue.admission import Admission
 from enbanc.store.tables.queue import Open, Tier
+from enbanc.wire.costs import Costs
+from enbanc.wire.feed import Status
 from enbanc.wire.leases import Claim, Lease
 from enbanc.worker.leasing import Tenant, divide, is_news
 from tests.simulation.parts import Connection, Coordinator, Server
@@ -23,8 +25,8 @@ class Feeds:
     """What a gateway has last heard from the coordinators. They find its decisions in the store."""
 
     def __init__(self, choose: Callable[[], str], token_s: float) -> None:
-        self.statuses: list[SimpleNamespace] = []
-        self.serving = {"": SimpleNamespace(firm="", server=0, read=0, read_apart=0, token_s=token_s)}
+        self.statuses: list[Status] = []
+        self.costs = Costs(session_s=0.01, idle_s=0.03, read_s=token_s)
         self.unseated: list[int] = []
         self._choose = choose
 
@@ -75,7 +77,8 @@ class Crowded(World):
         seated = {each.server.firm for each in self.connections if each.coordinator_open}
         self._feeds.unseated = [firm for firm in range(len(self.models)) if firm not in seated]
         self._feeds.statuses = [
-            SimpleNamespace(queue=x.sessions.queue(), paused={}) for x in self.coordinators
+            Status(x.name, 0, {}, {}, {}, {}, queue=x.sessions.queue(), costs=self._feeds.costs)
+            for x in self.coordinators
         ]
         entries = [entry for each in self.coordinators for entry in each.engine.states.entries.values()]
         self.seen["out of time"] += any(entry.out_of_time for entry in entries)

@@ -149,7 +149,7 @@ async def test_a_census_names_only_ones_own_sessions_and_every_owner(store: Stor
     assert await store.ledger.leases_of(["second", "g", "first"]) == (await store.ledger.leases())[:3]
     assert [each.session for each in await store.ledger.leases_of(["first"])] == sessions[:1]
     assert [[x.open_sessions for x in await store.rosters.all(most)] for most in (1, 9)] == [[1], [4]]
-    assert [each.id for each in await store.queue.waiting(0, 9)] == sessions[3:]
+    assert [each.id for each in await store.queue.page(0, 9) if not each.owner] == sessions[3:]
 
 
 async def test_a_claim_fences_off_the_old_owner(store: Store) -> None:

@@ -72,7 +72,7 @@ async def test_history_is_filtered_by_matter(store: Store) -> None:
 async def test_open_sessions_are_counted_by_user(store: Store) -> None:
     sessions = [await create(store, user=user) for user in ("ann", "ann", "bob", "cy")]
     await store.sessions.cancel(sessions[-1].id)
-    assert sorted(each.user for each in await store.queue.running()) == ["ann", "ann", "bob"]
+    assert sorted(each.user for each in await store.queue.page(0, 9, running=True)) == ["ann", "ann", "bob"]
 
 
 async def test_cancelling_keeps_the_committed_tokens(store: Store) -> None:

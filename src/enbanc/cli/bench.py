@@ -61,7 +61,7 @@ def bench(
     kill: Annotated[str | None, Option(help="SIGKILL these nodes (a,b) a third into the window.")] = None,
     capacity: Annotated[
         float | None,
-        Option(min=0.01, help="Visits a second, for overload and burst.", show_default="measured"),
+        Option(min=0.01, help="Visits a second, for overload, burst and surge.", show_default="measured"),
     ] = None,
     batch_requests: Annotated[
         int | None, Option("--batch", min=1, help="Another user runs a batch of so many requests meanwhile.")

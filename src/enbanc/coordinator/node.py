@@ -16,6 +16,7 @@ from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audit.audits import Audits
 from enbanc.coordinator.audit.evaluations import Evaluations
+from enbanc.coordinator.costs import CostMeter
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms import fleet, vetting
@@ -76,7 +77,7 @@ class Coordinator:
         self._drafters, self._second_drafters = drafters, second_drafters
         self._work = asyncio.Event()
         self._unsaved = asyncio.Event()
-        self._changed, self._reporter = False, Reporter()
+        self._changed, self._reporter, self._meter = False, Reporter(), CostMeter()
         self._alarm: asyncio.TimerHandle | None = None
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -298,6 +299,7 @@ class Coordinator:
         counters.update(self._links.counters())
         counters.update(self._timekeeper.counters)
         spending = sum((panel.engine.fairness.spending(now) for panel in panels.values()), Counter[int]())
+        serving = (server for link in self._links.servers.values() for server in link.for_costs())
         return Status(
             coordinator=self._name,
             sessions=len(self._sessions.held),
@@ -312,6 +314,7 @@ class Coordinator:
             place=self._links.directory.place,
             firms=self._reporter.totals(),
             counters=dict(counters),
+            costs=self._meter.note(now, serving, counters, len(self._sessions.held), time.thread_time()),
             rosters=self._sessions.witnesses(silent),
             spent=self._timekeeper.spent,
             draining=self._membership.draining,

@@ -8,7 +8,6 @@ from enbanc.coordinator.firms.links import Downlink
 from enbanc.wire.feed import FIGURES, RECENT_S, FirmTotals, ServerFigures, ServerNews, ServerStatus
 
 _facts = attrgetter(*(name for name in ServerStatus.__struct_fields__ if name not in FIGURES))
-_read = attrgetter("read", "read_apart", "token_s")
 _KEEP_EVERY_S = 1.0
 
 
@@ -28,15 +27,13 @@ class Reporter:
             then = before.pop(link, None)
             if then is None or _facts(then) != _facts(server):
                 news.changed.append(server)
-            elif _read(then) != _read(server):
-                news.read.append((server.firm, server.server, *_read(server)))
         _add(self._lost, before.values())
         news.gone = [(server.firm, server.server) for server in before.values()]
         if not self._past or now - self._past[-1][0] >= _KEEP_EVERY_S:
             self._past.append((now, list(self._told.values())))
         while len(self._past) > 1 and now - self._past[1][0] >= RECENT_S:
             self._past.popleft()
-        return news if news.changed or news.gone or news.read else None
+        return news if news.changed or news.gone else None
 
     def everything(self) -> ServerNews:
         """For a gateway that has just connected. The next look's news builds on it."""

@@ -9,6 +9,7 @@ import msgspec
 from enbanc.domain.evaluation import Stance
 from enbanc.domain.events import Reading
 from enbanc.wire.cells import Place
+from enbanc.wire.costs import Costs
 from enbanc.wire.evaluation import Passage, PassageLoss
 from enbanc.wire.link import Offer, Revocations
 from enbanc.wire.reuse import CacheUse
@@ -131,8 +132,6 @@ class ServerNews(msgspec.Struct, tag=21):
     changed: list[ServerStatus] = []
     gone: list[ServerName] = []
     """These go first, since a server that has connected again is in both."""
-    read: list[tuple[str, int, int, int, float]] = []
-    """For admission: a server's firm and number, and then its `read`, `read_apart` and `token_s`."""
 
 
 class Survey(msgspec.Struct, tag=22):
@@ -207,6 +206,7 @@ class Status(msgspec.Struct, tag=2):
     cell: int = 0
     """It says nothing about the servers of other cells."""
     place: Place = Place()
+    costs: Costs = Costs()
     firms: dict[str, FirmTotals] = {}
 
 

@@ -311,10 +311,6 @@ class _Feed(Channel[ToGateway]):
             feeds.note_servers([*news.gone, *changed])
             if feeds.silences.in_cells:  # An idle cell's verdict depends on which servers it has.
                 feeds.review()
-        for firm, number, read, read_apart, token_s in news.read:
-            for known in self.servers, feeds.servers:
-                if server := known.get((firm, number)):
-                    server.read, server.read_apart, server.token_s = read, read_apart, token_s
 
 
 def _bearing(status: Status) -> tuple[object, ...]:

@@ -1,16 +1,36 @@
-"""A cluster reduced to a formula, with the real gate before it."""
+"""A cluster reduced to a formula, with the real meter of costs and the real gate before it."""
 
 import itertools
 import random
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
 from enbanc.config import GatewayConfig
-from enbanc.gateway.queue.forecast import Reader
-from enbanc.gateway.queue.gate import Gate
+from enbanc.coordinator import costs
+from enbanc.gateway.queue.gate import Gate, Moves, News
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
+from enbanc.wire.costs import Costs
+from enbanc.wire.link import Load, ServerReport
+
+COSTS = Costs(session_s=4e-4, idle_s=0.02, read_s=1e-4)
+
+
+def review(
+    gate: Gate,
+    now: float,
+    sessions: Sequence[Open],
+    resting: Container[str] = (),
+    cramped: Container[str] = (),
+    costs: Costs = COSTS,
+    **news,
+) -> Moves:
+    """Of one coordinator. Those that start are given as they waited."""
+    start, stop = gate.review(now, sessions, News({"c": (0, costs)}, resting, cramped, **news), lambda _: "c")
+    return Moves([replace(each, owner=None) for each in start], stop)
 
 
 @dataclass
@@ -18,7 +38,7 @@ class Job:
     row: Open
     length: int
     came: float
-    promised_s: float
+    promised_s: float | None
     left_to_read: float
     written: float = 0.0
     began: float | None = None
@@ -28,6 +48,8 @@ class Model:
     """A token takes `idle_s`, and `session_s` for each session under way. Reading slows both."""
 
     step_s = 0.25
+    is_reported = True
+    """Whether the time goes to the server's passes. If not, it goes to the link, and nobody reports it."""
 
     def __init__(
         self, idle_s: float = 0.02, session_s: float = 4e-4, token_s: float = 1e-4, **config
@@ -37,10 +59,16 @@ class Model:
         self.now = self.read = self.written = self.speed = 0.0
         self.open: dict[str, Job] = {}
         self.random = random.Random(0)
+        self.costs, self._meter, self._quickest_s = Costs(), costs.CostMeter(), idle_s
+        self._round_s = idle_s
         self._numbers = itertools.count(1)
 
     def round_s(self, sessions: int) -> float:
         return self.idle_s + self.session_s * sessions
+
+    def reported_s(self) -> float:
+        """What the server takes `session_s` to be."""
+        return self.session_s * self.is_reported
 
     def running(self, user: str | None = None) -> list[Job]:
         return [job for job in self.open.values() if job.row.owner and user in (None, job.row.user)]
@@ -54,13 +82,15 @@ class Model:
         tier: Tier = Tier.ORDINARY,
         here: bool = True,
         firm: str = "",
+        warm: int = 0,
     ) -> Job:
         number = next(self._numbers)
         firm = firm or user or f"firm {number % 24}"
         row = self.gate.classed(
-            Open(f"s{number}", "r", user or f"u{number}", firm, tier, 0, prompt, None, number)
+            Open(f"s{number}", "r", user or f"u{number}", firm, tier, warm, prompt, None, number)
         )
-        position = (self.gate.arrive if here else self.gate.prospect)(replace(row, owner="c"))
+        row = replace(row, owner="c")
+        position = self.gate.arrive(row) if here else (self.gate.prospect(row) or [None])[0]
         row = replace(row, owner=None if position else "c")
         length = length or self.random.randint(50, 550)
         self.open[row.id] = Job(row, length, self.now, position.wait_s if position else 0, prompt)
@@ -88,7 +118,8 @@ class Model:
                 allowance - read,
                 self.read + read,
             )
-        self.speed = (1 - 0.9 * (1 - allowance / whole)) / self.round_s(len(writing))
+        self._round_s = self.round_s(len(writing))
+        self.speed = (1 - 0.9 * (1 - allowance / whole)) / self._round_s
         for job in writing:
             job.written += self.speed * self.step_s
             job.row = replace(job.row, count=int(job.written))
@@ -98,12 +129,23 @@ class Model:
         self.now += self.step_s
 
     def _review(self) -> None:
-        rows, readers = (
-            [job.row for job in self.open.values()],
-            [Reader("f", 0, int(self.read), self.token_s)],
-        )
-        self.gate.waiters.renew(0, [row for row in rows if not row.owner], to_the_end=True)
-        moves = self.gate.review(self.now, [row for row in rows if row.owner], readers, (), lambda _: True)
+        rows = [job.row for job in self.open.values()]
+        running = [row for row in rows if row.owner]
+        self.costs = replace(self._measure(len(running)), read_s=self.token_s)
+        self.gate.waiters.renew([row for row in rows if not row.owner])
+        moves = review(self.gate, self.now, running, costs=self.costs)
         for rows, owner in (moves.start, "c"), (moves.stop, None):
             for row in rows:
                 self.open[row.id].row = replace(row, owner=owner)
+
+    def _measure(self, sessions: int) -> Costs:
+        """There is no drafter. As on a real link, the quickest round is that of the link's whole life."""
+        self._quickest_s = min(self._quickest_s, self.idle_s)
+        report = ServerReport(
+            quickest_s=self._quickest_s / costs.ROUND,
+            round_trip_s=0 if self.is_reported else self._quickest_s,
+            pass_s=self._round_s * self.is_reported,
+            load=Load(token_s=max(self.reported_s(), 1e-9) / costs.SCORED),
+        )
+        server = costs.Server("f", report, SimpleNamespace(oldest=(1, 0), least_s=self._round_s))
+        return self._meter.note(self.now, [server], {"accepted": 0, "tokens": self.written}, sessions, 0)

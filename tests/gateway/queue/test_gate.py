@@ -1,10 +1,12 @@
 import statistics
+from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from enbanc.gateway.queue.forecast import Reader
+from enbanc.gateway.queue.gate import News
 from enbanc.store.tables.queue import Open, Tier
-from tests.gateway.queue.model import Job, Model
+from tests.gateway.queue.model import COSTS, Job, Model, review
 
 CLUSTERS = {
     "limited by its models": {},
@@ -17,9 +19,10 @@ CLUSTERS = {
 @pytest.mark.parametrize("arrivals_s", [8, 30])
 def test_under_overload_sessions_keep_the_floor_and_not_much_more(cluster: str, arrivals_s: int) -> None:
     model = Model(**CLUSTERS[cluster])
+    model.is_reported = "no server" not in cluster
     model.run(90, arrivals_s)
     speeds = model.run(40, arrivals_s)
-    assert model.gate.outlook().waiting > 100
+    assert model.gate.lawyers.waiting > 100
     assert 12 < statistics.mean(speeds) < 17
     assert min(statistics.mean(speeds[at : at + 16]) for at in range(0, len(speeds), 16)) > 10
 
@@ -43,8 +46,10 @@ def test_a_cluster_that_is_below_the_floor_when_idle_still_serves_many_at_once()
     assert (model.written - before) / 500 > 15 / model.idle_s
 
 
-def test_a_slowness_that_is_not_from_load_does_not_empty_the_cluster() -> None:
+@pytest.mark.parametrize("is_reported", [True, False], ids=["longer passes", "a longer route"])
+def test_a_slowness_that_is_not_from_load_does_not_empty_the_cluster(is_reported: bool) -> None:
     model = Model()
+    model.is_reported = is_reported
     model.run(60, 10)
     before, model.idle_s = len(model.running()), 0.2
     for _ in range(30):
@@ -75,15 +80,27 @@ def test_the_longest_prompt_starts_in_its_turn_and_waits_are_as_promised() -> No
         assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
 
 
+def assert_mostly_right(errors: list[float]) -> None:
+    """Of all the waits that somebody was told, over the true ones."""
+    assert sum(0.65 < each < 1.35 for each in errors) >= 0.9 * len(errors)
+    assert all(1 / 2 < each < 2 for each in errors)
+
+
 @pytest.mark.parametrize("arrivals_s", [5, 7])
 @pytest.mark.parametrize("here", [True, False], ids=["at her gateway", "at another"])
 def test_a_user_with_many_sessions_is_told_of_those_who_will_pass_her(arrivals_s: int, here: bool) -> None:
     model = Model()
     model.run(80, arrivals_s, here=here)
     hers = [model.submit("busy") for _ in range(50)]
-    model.run(320, arrivals_s, here=here)
-    for job in hers[20], hers[-1]:
-        assert job.began - job.came == pytest.approx(job.promised_s, rel=0.35)
+    assert not any(job.promised_s for job in hers[5:])
+    told: dict[float, float] = {}
+    while hers[-1].began is None:
+        if (position := model.gate.position(hers[-1].row.id)) and position.wait_s:
+            told[model.now] = position.wait_s
+        model.run(1, arrivals_s, here=here)
+    errors = [told_s / (hers[-1].began - at) for at, told_s in told.items() if at < hers[-1].began - 60]
+    assert min(told) < hers[-1].came + 40
+    assert_mostly_right(errors)
 
 
 @pytest.mark.parametrize("users", [1, 6, 60])
@@ -101,8 +118,10 @@ def test_a_busy_firms_lawyers_are_told_of_the_other_firms_that_will_pass_them(us
 
     run(40)
     last = [model.submit(f"u{at % users}", firm="busy", length=80) for at in range(60)][-1]
-    run(6)
-    told_s, asked_at = model.gate.position(last.row.id).wait_s, model.now
+    run(1)
+    while not (told_s := model.gate.position(last.row.id).wait_s):
+        run(1)
+    assert (asked_at := model.now) < last.came + 25
     run(120)
     assert told_s == pytest.approx(last.began - asked_at, rel=0.35)
 
@@ -118,6 +137,12 @@ def first_overload() -> tuple[Model, Job]:
     return model, last
 
 
+def first_told(model: Model, job: Job) -> float:
+    while not (told_s := model.gate.position(job.row.id).wait_s):
+        model.run(1)
+    return told_s
+
+
 def assert_waits(model: Model, job: Job, expected_s: float) -> None:
     asked_at = model.now
     while job.began is None:
@@ -127,66 +152,111 @@ def assert_waits(model: Model, job: Job, expected_s: float) -> None:
 
 def test_the_wait_in_a_small_clusters_first_overload_is_as_promised() -> None:
     model, last = first_overload()
-    assert_waits(model, last, model.gate.position(last.row.id).wait_s)
+    assert_waits(model, last, first_told(model, last))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-89: refusals trust the first guess")
 def test_refusals_in_a_small_clusters_first_overload_go_by_the_real_wait() -> None:
-    model, _ = first_overload()
+    model, last = first_overload()
+    first_told(model, last)
     late = model.submit(prompt=10, length=400)
-    assert_waits(model, late, model.gate.prospect(late.row, at_best=True).wait_s)
+    assert_waits(model, late, model.gate.prospect(replace(late.row, user="new", owner="c"))[1])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="WRONG-78: a session's length is partly assumed"
-)
+def test_where_nothing_supports_an_estimate_refusals_go_by_how_long_others_have_waited() -> None:
+    model = Model(max_sessions=4)
+    late = [model.submit(length=10**6) for _ in range(6)][-1]
+    model.run(400)
+    position, wait_s = model.gate.prospect(replace(late.row, user="new", firm="other", owner="c"))
+    assert (position.wait_s, wait_s) == (None, pytest.approx(400, abs=1))
+
+
 @pytest.mark.parametrize("length", [80, 1000], ids=["too long", "too short"])
-def test_the_wait_is_as_promised_though_few_sessions_have_ended(length: int) -> None:
+def test_a_wait_is_as_promised_or_not_promised_though_few_sessions_have_ended(length: int) -> None:
     model = Model(idle_s=1 / 12, session_s=0, token_s=1e-6, max_sessions=4, speed_floor=0)
     model.step_s = 1
-    last = [model.submit(length=length) for _ in range(4 * (10 + 1200 // length))][-1]
-    model.run(100)
-    assert_waits(model, last, model.gate.position(last.row.id).wait_s)
+    last, told = [model.submit(length=length) for _ in range(4 * (10 + 1200 // length))][-1], {}
+    while model.run(1) and (position := model.gate.position(last.row.id)):
+        told[model.now] = position.wait_s
+    assert_mostly_right(
+        [told_s / (model.now - at) for at, told_s in told.items() if told_s and at < model.now - 20]
+    )
+    assert any(told.values()) == (length == 80)
 
 
-def test_she_is_promised_no_wait_until_a_queue_has_shown_what_the_others_leave() -> None:
-    model = Model()
-    model.run(80, 4)
-    last = [model.submit("busy") for _ in range(60)][-1]
-    model.run(1, 4)
-    assert not model.gate.position(last.row.id).is_moving
-    model.run(5, 4)
-    position = model.gate.position(last.row.id)
-    assert position.is_moving
-    model.run(1.35 * position.wait_s, 4)
-    assert last.began
+def session(number: int, warm: int, unread: int, owner: str | None = None, user: str = "") -> Open:
+    return Open(f"s{number}", "r", user or f"u{number}", f"f{number}", 0, warm, unread, None, number, owner)
 
 
 def test_cheaper_texts_pass_contracts_that_wait_to_be_read_and_those_keep_their_order() -> None:
-    gate, readers = Model().gate, [Reader("f", 0, 0, 1e-4)]
-
-    def session(number: int, warm: int, unread: int, owner: str | None = None) -> Open:
-        return Open(f"s{number}", "r", f"u{number}", f"f{number}", 0, warm, unread, None, number, owner)
+    gate = Model().gate
 
     def started(now: float, running: list[Open]) -> list[int]:
-        return [each.number for each in gate.review(now, running, readers, (), lambda _: True).start]
+        return [each.number for each in review(gate, now, running).start]
 
-    reading = [session(number, 0, 45_000, "c") for number in range(1, 5)]
-    waiting = [session(5, 0, 90_000), session(6, 0, 30_000), session(7, 9000, 30), session(8, 0, 8000)]
-    gate.waiters.renew(0, waiting, to_the_end=True)
+    reading = [session(number, 0, 30_000, "c") for number in range(1, 5)]
+    gate.waiters.renew(
+        [session(5, 0, 90_000), session(6, 0, 30_000), session(7, 9000, 30), session(8, 0, 4000)]
+    )
     assert started(0, reading) == [7, 8]
-    assert gate.prospect(session(9, 9000, 30)) is None
-    assert gate.prospect(session(9, 0, 30_000)).place == 3
+    assert gate.prospect(session(9, 9000, 30, "c")) is None
+    assert gate.prospect(session(9, 0, 30_000, "c"))[0].place == 3
     assert started(0.25, [*reading[1:], session(7, 9000, 30, "c")]) == [5]
 
 
-def test_a_text_sent_before_takes_a_place_that_an_unread_contract_does_not_need_yet() -> None:
-    gate, readers = Model().gate, [Reader("f", 0, 0, 1e-4)]
-    rows = [Open(f"s{n}", "r", f"u{n}", f"f{n}", 0, 0, 4500, None, n, "c", int(n > 30)) for n in range(190)]
-    new, again = (Open(f"s{n}", "r", "u", "f", 0, n - 200, 9230 - n, None, n) for n in (200, 9200))
-    gate.waiters.renew(0, [new], to_the_end=True)
-    assert not gate.review(0, rows, readers, (), lambda _: True).start
-    assert gate.prospect(again) is None
+def test_a_text_sent_before_needs_only_a_seat_unless_its_user_has_many() -> None:
+    model = Model(token_s=4e-4)
+    model.run(60, 10)
+    assert model.gate.waiting > 100
+    assert not model.submit(prompt=300).row.owner
+    hers = [model.submit("ada", warm=9000, prompt=30).row.owner for _ in range(10)]
+    assert hers == ["c"] * 8 + [None] * 2
+
+
+def test_questions_that_never_stop_coming_leave_time_to_read_new_texts() -> None:
+    model, new = Model(), []
+    for _ in range(100):
+        new.append(model.submit(prompt=2000))
+        for _ in range(4):
+            for _ in range(4):
+                model.submit(warm=9000, prompt=30, firm="f")
+            model.run(0.25)
+    assert sum(job.began is not None for job in new) > 50
+    assert statistics.mean(model.run(10)) > 12
+
+
+@pytest.mark.parametrize("slowdown", [2, 8])
+def test_a_dip_queues_nobody_on_a_cluster_that_has_room(slowdown: int) -> None:
+    model = Model(idle_s=0.04, session_s=1e-4, token_s=1e-5)
+    model.run(40, 4)
+    for factor in slowdown, 1 / slowdown:
+        model.idle_s *= factor
+        model.run(15, 4)
+        assert not any(job.promised_s != 0 for job in model.open.values())
+
+
+def test_each_cell_takes_what_fits_in_it() -> None:
+    gate, small = Model().gate, replace(COSTS, session_s=4 * COSTS.session_s)
+    gate.waiters.renew([session(number, 0, 0) for number in range(1, 1000)])
+    news, running = News({"a": (1, COSTS), "b": (1, COSTS), "c": (2, small)}), []
+    for now in range(9):
+        running += gate.review(now, running, news, lambda each: "abc"[each.number % 3]).start
+    owners = Counter(each.owner for each in running)
+    assert (owners["a"] + owners["b"], owners["c"]) == (142, 35)
+
+
+def test_an_unread_text_leaves_its_full_cell_for_one_that_has_room() -> None:
+    gate, running = Model().gate, [session(number, 0, 0, "full") for number in range(1, 143)]
+    gate.waiters.renew([replace(session(200 + warm, warm, 300), tag=7) for warm in (0, 9000)])
+    news = News({"full": (1, COSTS), "free": (2, COSTS)})
+    start, _ = gate.review(0, running, news, lambda each: "full" if each.tag else "free")
+    assert [(each.number, each.owner) for each in start] == [(200, "free")]
+
+
+def test_a_lost_coordinators_sessions_keep_their_seats() -> None:
+    gate, running = Model().gate, [session(number, 0, 0, "lost") for number in range(1, 143)]
+    gate.waiters.renew([session(200, 0, 0)])
+    for now, cells in enumerate([{"lost": (1, COSTS), "heir": (1, COSTS)}, {"heir": (1, COSTS)}]):
+        assert not gate.review(now, running, News(cells), lambda _: "heir").start
 
 
 def test_shorter_contracts_that_never_stop_coming_do_not_starve_the_longest() -> None:
@@ -195,8 +265,7 @@ def test_shorter_contracts_that_never_stop_coming_do_not_starve_the_longest() ->
         model.submit(prompt=round(4096 * 16 ** model.random.random()))
         longest = model.submit(prompt=128_000) if second == 40 else longest
         model.run(1, 1)
-    assert longest.promised_s > 10
-    assert longest.began - longest.came < 4 * longest.promised_s
+    assert 10 < longest.began - longest.came < 120
 
 
 def test_bulk_work_fills_an_idle_cluster_and_gives_way_to_one_lawyer_at_the_next_review() -> None:
@@ -223,7 +292,7 @@ def test_a_flood_of_ordinary_requests_becomes_bulk_work() -> None:
         model.submit("hog")
     model.run(1, 2)
     assert statistics.mean(model.run(30, 2)) > 0.85 * calm
-    assert model.gate.outlook().waiting == 0
+    assert model.gate.lawyers.waiting == 0
     assert 0 < len(model.running("hog")) < 10
 
 
@@ -232,16 +301,16 @@ def test_the_busiest_of_many_lawyers_is_no_flood_however_many_of_hers_wait() -> 
     for _ in range(240):
         assert model.submit("busiest").row.tier == Tier.ORDINARY
         model.run(0.25, 20)
-    assert model.gate.outlook().bulk_waiting == 0
+    assert model.gate.bulk.waiting == 0
 
 
 def test_sessions_that_a_coordinator_holds_back_still_count_as_their_users_turns() -> None:
     model = Model(max_sessions=8)
     users = ["heavy"] * 5 + ["light"] * 3 + ["heavy", "light"]
     *owned, _ended, heavy, light = (model.submit(user).row for user in users)
-    model.gate.waiters.renew(0, [heavy, light], to_the_end=True)
+    model.gate.waiters.renew([heavy, light])
     held_back = {row.id for row in owned if row.user == "heavy"}
-    assert model.gate.review(0, owned, [], held_back, lambda _: True).start == [light]
+    assert review(model.gate, 0, owned, held_back).start == [light]
 
 
 def test_bulk_work_with_long_prompts_reads_only_for_its_share_of_the_time_beside_a_lawyer() -> None:

@@ -10,28 +10,23 @@ from enbanc.store.tables.queue import Open
 _NUMBERS = itertools.count(1)
 
 
-def session(user: str, *, warm: bool = False, roster: str = "r") -> Open:
+def session(user: str, *, roster: str = "r") -> Open:
     """A user's first letter is her firm."""
     number = next(_NUMBERS)
-    return Open(f"{number:024}", roster, user, user[0], 0, 1000 * warm, 100, None, number)
+    return Open(f"{number:024}", roster, user, user[0], 0, 0, 100, None, number)
 
 
 def lined_up(waiting: list[Open], running: list[Open]) -> tuple[Line, list[Open]]:
     waiters = Waiters()
-    waiters.renew(0, waiting, to_the_end=True)
-    line = waiters.line(running, (), ["r"], bulk=False)
-    return line, [waiters.sessions[number] for number in line.numbers()]
+    waiters.renew(waiting)
+    line, _ = waiters.band(running, (), ["r"], bulk=False)
+    return line, [waiters.sessions[number] for number in line.numbers.tolist()]
 
 
 def test_firms_take_turns_and_so_do_each_firms_users() -> None:
     waiting = [session(user) for user in ("a1", "a1", "a2", "a3", "b1", "b1", "c1")]
     _, order = lined_up(waiting, [session("c2"), session("c2"), session("a2")])
     assert [each.user for each in order] == ["b1", "a1", "b1", "a3", "c1", "a1", "a2"]
-
-
-def test_warm_texts_pass_cold_ones_two_to_one() -> None:
-    waiting = [session(f"a{number}", warm=number >= 6) for number in range(12)]
-    assert [each.is_cold for each in lined_up(waiting, [])[1][:9]] == [True, False, False] * 3
 
 
 def test_a_roster_that_lacks_a_firm_holds_nobody_up() -> None:
@@ -44,9 +39,8 @@ def test_a_newcomer_is_told_the_place_that_she_then_has(seed: int) -> None:
     running, waiting, [new] = (
         [session(rng.choice("aaabc") + rng.choice("11123")) for _ in range(count)] for count in (20, 50, 1)
     )
-    told, own = lined_up(waiting, running)[0].ahead_of_new(new)
-    assert own == sum(each.user == new.user for each in waiting)
-    assert told - lined_up([*waiting, new], running)[0].ahead_of(new.id) in (
+    told = lined_up(waiting, running)[0].find_new(new)[0]
+    assert told - lined_up([*waiting, new], running)[0].find(new.id)[0] in (
         0,
         1,
     )  # She may pass a colleague.
@@ -54,10 +48,12 @@ def test_a_newcomer_is_told_the_place_that_she_then_has(seed: int) -> None:
 
 def test_a_page_replaces_only_its_own_range() -> None:
     waiters, all_ = Waiters(), [session("a1") for _ in range(9)]
-    waiters.renew(0, all_[::2], to_the_end=True)
-    waiters.renew(all_[0].number, [all_[3], all_[5]], to_the_end=False)
+    waiters.renew(all_[::2])
+    waiters.renew([all_[3], all_[5]], all_[0].number, all_[5].number)
     waiters.discard([all_[6], all_[7]])
-    assert list(waiters.line([], (), ["r"], bulk=False).numbers()) == [all_[at].number for at in (0, 3, 5, 8)]
+    assert list(waiters.band([], (), ["r"], bulk=False)[0].numbers) == [
+        all_[at].number for at in (0, 3, 5, 8)
+    ]
 
 
 def test_fifty_thousand_waiters_take_under_a_kilobyte_each() -> None:

@@ -8,7 +8,6 @@ import pytest
 
 from enbanc.config import GatewayConfig
 from enbanc.gateway.queue.gate import Gate
-from enbanc.gateway.queue.trials import Period, Trials
 from enbanc.tuning import Tuning
 from tests.gateway.queue.model import Model
 
@@ -28,11 +27,16 @@ class Noisy(Model):
 
     def __init__(self, limit: str, idle_speed: float, seed: int = 0, **config) -> None:
         super().__init__(1 / idle_speed, token_s=1e-5, **{"max_sessions": MOST} | config)
-        self.limit, self.seed = LIMITS[limit], seed
+        self.limit, self.seed, self.is_reported = LIMITS[limit], seed, limit == "compute"
+
+    def noise(self) -> float:
+        return random.Random(f"{self.seed} {int(self.now)}").gauss(1, self.spread)
 
     def round_s(self, sessions: int) -> float:
-        noise = random.Random(f"{self.seed} {int(self.now)}").gauss(1, self.spread)
-        return self.idle_s * self.limit(sessions) / noise
+        return self.idle_s * self.limit(sessions) / self.noise()
+
+    def reported_s(self) -> float:
+        return self.idle_s * (self.limit(1) - 1) / self.noise() * self.is_reported
 
     def press(self, seconds: int, arrivals_s: int = 80) -> tuple[float, float]:
         """With somebody always waiting: the tokens a second in all, and for one session."""
@@ -66,9 +70,9 @@ def test_the_gate_writes_nine_tenths_of_what_the_best_fixed_limit_would(
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-41: the idle speed is extrapolated")
-def test_it_keeps_the_speed_whatever_the_noise_after_a_rush() -> None:
-    assert_nine_tenths("compute", 5, 80, seed=1)
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_it_keeps_the_speed_whatever_the_noise_after_a_rush(seed: int) -> None:
+    assert_nine_tenths("compute", 5, 80, seed)
 
 
 def assert_nine_tenths(limit: str, idle_speed: float, first_arrivals_s: int, seed: int = 0) -> None:
@@ -103,7 +107,7 @@ def test_a_slow_cluster_that_has_room_tells_nobody_to_wait_five_minutes(
     last = [model.submit() for _ in range(crowd)][-1]
     while last.began is None:
         model.run(1)
-        assert model.gate.outlook().wait_s < 300
+        assert model.gate.wait_s < 300
 
 
 def test_long_drafts_that_overload_a_cluster_are_joined_by_few_more() -> None:
@@ -128,18 +132,11 @@ def test_a_gate_that_starts_during_an_overload_does_not_admit_the_queue() -> Non
         assert 0.7 * before < len(model.running()) < 1.5 * before
 
 
-def test_a_trial_that_a_quicker_cluster_cuts_short_is_soon_repeated() -> None:
-    trials = Trials(10, 13, MOST)
-
-    def seconds_until_a_trial(speed: int) -> int:
-        for second in range(1, 300):
-            trials.note(Period(1, 40, 40, 40 * speed, 0), binds=True)
-            if trials.places > 40:
-                return second
-        raise AssertionError("no more sessions were tried")
-
-    first = seconds_until_a_trial(2)
-    for _ in range(5):
-        trials.note(Period(1, 40, 40, 40 * 6, 0), binds=True)
-    assert trials.places < 40
-    assert seconds_until_a_trial(6) <= 2 * first
+@pytest.mark.parametrize("limit", ["compute", "links"])
+def test_a_slow_cluster_that_becomes_quicker_soon_runs_more(limit: str) -> None:
+    model = Noisy(limit, 20)
+    model.press(20, 1)
+    model.press(200)
+    before, model.idle_s = len(model.running()), model.idle_s / 2
+    model.press(30)
+    assert len(model.running()) > 1.7 * before

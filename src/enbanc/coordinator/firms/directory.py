@@ -67,6 +67,12 @@ class Directory:
         positions = self.place.start, self.place.end
         return [self.table.shares(firm, self.cell, positions) if self._members else {} for firm in firms]
 
+    def part(self, firm: str, number: int) -> float:
+        """How much of a server our cell has, on average. Each cell has an equal share of every firm."""
+        if len(self.table.cells) == 1 or not (members := self._members.get(firm)):
+            return 1
+        return len(self.table.firms[firm].line) / len(self.table.cells) / len(members) * (number in members)
+
     def is_guest(self, firm: str, number: int) -> bool:
         return len(self.table.cells) > 1 and number not in self._members.get(firm, ())
 

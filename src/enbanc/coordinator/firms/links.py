@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 import structlog
 
+from enbanc.coordinator import costs
 from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.firms.delays import with_sample
 from enbanc.coordinator.firms.directory import Directory
@@ -527,6 +528,14 @@ class Downlink(Channel[FromWorker]):
     @property
     def rests(self) -> bool:
         return self._report.rests
+
+    def for_costs(self) -> list[costs.Server]:
+        """Nothing unless it has a seat."""
+        lags = [lag for panel, seat in self._lanes.values() if (lag := panel.engine.lag(seat))]
+        if not (lags and self.hello):
+            return []
+        part = self._links.directory.part(self.hello.firm, self.hello.server)
+        return [costs.Server(self.hello.firm, self._report, lags[-1], part)]
 
     def status(self, *, with_offers: bool = True) -> ServerStatus:
         assert self.hello is not None

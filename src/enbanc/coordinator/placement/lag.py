@@ -30,6 +30,11 @@ class Lag:
         """The serial of the oldest batch that it has not answered, and when it went; or infinities."""
         return self._unanswered[0] if self._unanswered else (math.inf, math.inf)
 
+    @property
+    def least_s(self) -> float:
+        """The time of the quickest of its latest answers."""
+        return min(self._answers_s)
+
     def asked(self, serial: int, now: float) -> None:
         if len(self._unanswered) < _MOST_UNANSWERED:
             self._unanswered.append((serial, now))

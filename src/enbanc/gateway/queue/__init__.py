@@ -1,1 +1,1 @@
-"""Admission by work, and the durable queue. journal/overload.md has the reasons and the figures."""
+"""Admission by costs, and the durable queue. journal/admission-by-costs.md has the reasons and figures."""

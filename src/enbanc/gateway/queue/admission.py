@@ -21,21 +21,20 @@ from msgspec.structs import replace
 from enbanc.config import GatewayConfig
 from enbanc.gateway.cluster.affinities import affinity_of
 from enbanc.gateway.http.replies import ApiError
-from enbanc.gateway.queue.forecast import Reader
-from enbanc.gateway.queue.gate import Gate, Moves, Outlook, Position
+from enbanc.gateway.queue.gate import Gate, Moves, News, Position
 from enbanc.store import Lease, Store, StoreError, Unavailable, User
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Cancel, Nudge
 from enbanc.wire.feeds import Feeds
 
-_REVIEW_S, _SOONEST_S = 0.25, 0.1
+_CALM_S, _SOONEST_S = 0.5, 0.1
+"""Between two reviews: while nobody waits, and while anybody does."""
 _RESTS = 20
 """A review is followed by at least this multiple of the time for which it held the event loop."""
 _PAGE, _NEWEST = 500, 2000
+"""A review reads a page of the open sessions in turn, and the newest. So its cost has a bound."""
 _FIRST_REVIEW_S = 2.0
-_MEASURING = 1 / 30
-"""Until a queue has lasted this share of the longest wait, its speed is a guess, and refuses nobody."""
 _SPREAD_S = 5
 """Added to Retry-After at random, so that those refused together do not return together."""
 _LONGEST_RETRY_S = 300
@@ -55,13 +54,12 @@ class Admission:
         self.gate = Gate(config, Tuning())
         self._newcomers: dict[str, _Newcomer] = {}
         """Those admitted here that a reading of the store may have missed."""
-        self._swept = 0
+        self._running: dict[int, Open] = {}
+        """By number. Like the gate's `waiters` it is a copy, in which an end may show a few reviews late."""
+        self._swept = self._swept_running = self._last = 0
         self.failure: StoreError | None = None
         """Why nothing can leave the queue, if that will not pass by itself."""
         self._reviewed, self._hurry = asyncio.Event(), asyncio.Event()
-
-    def outlook(self) -> Outlook:
-        return self.gate.outlook()
 
     def position(self, session: str) -> Position | None:
         """None if it does not wait, or this gateway has yet to learn that it does."""
@@ -71,12 +69,12 @@ class Admission:
     @property
     def is_full(self) -> bool:
         """Whether even a lawyer with the first turn would be refused."""
-        return self._refusal(_asking("", "", Tier.ORDINARY)) is not None
+        return self._refusal(self._asking("", "", Tier.ORDINARY)) is not None
 
     def refuse_if_full(self, user: User, *, bulk: bool) -> None:
-        """Raises if none of her sessions could be taken, even one whose text is warm."""
+        """Raises if none of her sessions could be taken, even one whose text has been read."""
         tier = Tier.BULK if bulk else Tier.ORDINARY
-        if refusal := self._refusal(_asking(user.id, user.firm, tier, warm=True)):
+        if refusal := self._refusal(self._asking(user.id, user.firm, tier)):
             raise refusal
 
     @contextlib.asynccontextmanager
@@ -111,73 +109,95 @@ class Admission:
                     _log.error("no session can leave the queue", reason=str(error))
                 self.failure = error
             self._reviewed.set()
-            await asyncio.sleep(max(_SOONEST_S, min(_RESTS * held_s, 2 * _REVIEW_S)))
+            await asyncio.sleep(max(_SOONEST_S, min(_RESTS * held_s, _CALM_S)))
             if not self.gate.waiting:
-                await _await(self._hurry, _REVIEW_S - _SOONEST_S)
+                await _await(self._hurry, _CALM_S - _SOONEST_S)
+
+    def _asking(self, user: str, firm: str, tier: Tier) -> Open:
+        """A request with nothing to read, at the coordinator that has the fewest sessions."""
+        idlest = min(self._feeds.statuses, key=lambda status: status.sessions, default=None)
+        return Open("", "", user, firm, tier, 0, 0, None, owner=idlest.coordinator if idlest else "")
 
     def _refusal(self, session: Open) -> ApiError | None:
-        if (position := self.gate.prospect(session, at_best=True)) is None and session.tier != Tier.BULK:
+        if not (prospect := self.gate.prospect(session)) and session.owner is not None:
             return None
         config, (own, everybody) = self._config, self.gate.company(session)
-        place, wait_s = position[:2] if position else (1, 0.0)
-        measured = self.gate.queue_age_s >= _MEASURING * config.queue_wait_s and not self.gate.is_stalled
-        excess_s = wait_s - config.queue_wait_s if measured and session.tier != Tier.BULK else 0
-        waits = position or session.owner is None
-        if waits and (own >= config.queue_per_user or everybody >= config.max_queued):
-            excess_s = max(excess_s, wait_s / place, 1)
-        if excess_s <= 0:
+        place, wait_s = (prospect[0].place, prospect[1]) if prospect else (1, 0.0)
+        is_full = own >= config.queue_per_user or everybody >= config.max_queued
+        if not is_full and (wait_s < config.queue_wait_s or session.tier == Tier.BULK):
             return None
         if own >= config.queue_per_user or 2 * own > place:
             code, message = "over_fair_share", f"{own:,} of your sessions are waiting already"
         else:
-            code, message = "over_capacity", f"the service is full, and the wait would be {wait_s:,.0f} s"
+            code, message = (
+                "over_capacity",
+                f"the service is full, and the wait would be {wait_s:,.0f} s or more",
+            )
+        excess_s = max((wait_s - config.queue_wait_s) * (session.tier != Tier.BULK), wait_s / place, 1)
         retry_s = min(excess_s, _LONGEST_RETRY_S - _SPREAD_S) + random.uniform(0, _SPREAD_S)
         return ApiError(429, code, message, retry_after=math.ceil(retry_s))
 
     async def _review(self) -> float:
-        """The queue is read first, so a session that another gateway starts meanwhile is seen to run."""
+        """Returns for how long it held the event loop."""
         saved = [name for name, each in self._newcomers.items() if each.saved]
-        seen = await self._read_queue()
-        running = await self._store.queue.running()
-        began = time.monotonic()
-        for name in (*saved, *seen, *(each.id for each in running)) if self._newcomers else ():
+        seen = await self._read()
+        began, feeds = time.monotonic(), self._feeds
+        for name in (*saved, *(each.id for each in seen)) if self._newcomers else ():
             self._newcomers.pop(name, None)
-        statuses = self._feeds.statuses
-        servers = [server for server in self._feeds.servers.values() if server.state == "serving"]
-        resting = {name for s in statuses for name, each in s.queue.items() if each.held_back}
-        moves = self.gate.review(
-            began,
-            running + [each.session for each in self._newcomers.values()],
-            (Reader(x.firm, x.server, x.read - x.read_apart, x.token_s) for x in servers),
-            resting.union(*(status.paused for status in statuses)),
-            lambda roster: self._feeds.absent(roster) == [],
+        statuses = feeds.statuses
+        held_back = {name for status in statuses for name, each in status.queue.items() if each.held_back}
+        news = News(
+            {status.coordinator: (status.cell, status.costs) for status in statuses},
+            held_back.union(*(status.paused for status in statuses)),
             {name for status in statuses for name, each in status.queue.items() if each.lacks_room},
+            lambda roster: feeds.absent(roster) == [],
+        )
+        sessions = [*self._running.values(), *(each.session for each in self._newcomers.values())]
+        moves = self.gate.review(
+            began, sessions, news, lambda x: feeds.choose(x.roster, affinity_of(x.ticket))
         )
         held_s = time.monotonic() - began
         await self._carry_out(moves)
         return held_s
 
-    async def _read_queue(self) -> list[str]:
-        """One page in turn, which finds what others have changed, and then the newest."""
-        waiters, after = self.gate.waiters, self._swept
-        page = await self._store.queue.waiting(after, _PAGE)
-        waiters.renew(after, page, to_the_end=len(page) < _PAGE)
-        self._swept = page[-1].number if len(page) == _PAGE else 0
+    async def _read(self) -> list[Open]:
+        """Behind a long queue, the running sessions have a turn of their own, so that ends show soon."""
+        is_first = not self._last
+        seen = await self._renew(self._swept, _PAGE)
+        self._swept = seen[-1].number if len(seen) == _PAGE else 0
         if self._swept:
-            newest = await self._store.queue.waiting(after := waiters.last, _NEWEST)
-            waiters.renew(after, newest, to_the_end=True)
-            page += newest
-        return [each.id for each in page]
+            seen += await self._renew(self._last, _NEWEST)
+        if is_first and self._swept:
+            seen += await self._renew(0, self._config.max_sessions, running=True)
+        elif len(self.gate.waiters.sessions) >= _PAGE:
+            page = await self._renew(self._swept_running, _PAGE, running=True)
+            self._swept_running, seen = page[-1].number if len(page) == _PAGE else 0, seen + page
+        return seen
+
+    async def _renew(self, after: int, limit: int, *, running: bool = False) -> list[Open]:
+        page = await self._store.queue.page(after, limit, running=running)
+        until = page[-1].number if len(page) == limit else math.inf
+        self._running = {number: x for number, x in self._running.items() if not after < number <= until}
+        self._running.update((each.number, each) for each in page if each.owner is not None)
+        if not running:
+            self.gate.waiters.renew([each for each in page if each.owner is None], after, until)
+            self._last = max(self._last, page[-1].number if page else 0)
+        return page
 
     async def _carry_out(self, moves: Moves) -> None:
-        """A coordinator that misses a message finds the change in the store."""
+        """A coordinator that misses a message finds the change in the store.
+
+        A session counts as started whichever gateway's write wins, so no gateway fills its seat again.
+        """
+        shares = defaultdict[str | None, list[Open]](list)
+        for session in moves.start:
+            shares[session.owner].append(session)
+            self._running[session.number] = replace(session, epoch=session.epoch + 1)
         stopped = await self._transfer(None, moves.stop)
         for session in moves.stop:
             if session.id in stopped:
+                self._running.pop(session.number, None)
                 self._feeds.tell(session.owner, Cancel(session.id))
-        shares = defaultdict[str | None, list[Open]](list)
-        for session in moves.start:
-            shares[self._feeds.choose(session.roster, affinity_of(session.ticket))].append(session)
         await asyncio.gather(*(self._start(owner, each) for owner, each in shares.items() if owner))
 
     async def _start(self, owner: str, sessions: list[Open]) -> None:
@@ -193,7 +213,3 @@ async def _await(event: asyncio.Event, at_most_s: float) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(at_most_s):
             await event.wait()
-
-
-def _asking(user: str, firm: str, tier: Tier, *, warm: bool = False) -> Open:
-    return Open("", "", user, firm, tier, warm, 0, None, owner="")

@@ -66,7 +66,7 @@ class SessionService:
         position = None if owned else self._admission.position(session_id)
         if position and (position.bulk or not begun):
             unread = sum(len(status.queue) for status in self._feeds.live.values())
-            return Queued(unread + position.place, math.ceil(position.wait_s) if position.is_moving else None)
+            return Queued(unread + position.place, math.ceil(position.wait_s or 0) or None)
         place = self._feeds.place(session_id, begun=begun)
         return Queued(place, None) if place else None
 

@@ -19,16 +19,15 @@ class Gauges(NamedTuple):
 
     @classmethod
     def of(cls, statuses: Sequence[Status], gate: Gate) -> "Gauges":
-        unread, outlook = [each for status in statuses for each in status.queue.values()], gate.outlook()
+        unread = [each for status in statuses for each in status.queue.values()]
         waiting_tokens = sum(each.unread for each in gate.waiters.sessions.values())
-        owned = outlook.running + outlook.bulk_running
         return cls(
-            sessions=sum(status.sessions for status in statuses) if statuses else owned,
+            sessions=sum(status.sessions for status in statuses) if statuses else gate.running,
             paused=paused(statuses),
             queued=len(unread) + gate.waiting,
             queued_tokens=sum(each.tokens for each in unread) + waiting_tokens,
-            held_back=sum(each.held_back for each in unread) + outlook.bulk_waiting,
-            wait_s=outlook.wait_s,
+            held_back=sum(each.held_back for each in unread) + gate.bulk.waiting,
+            wait_s=gate.wait_s,
         )
 
 

@@ -1,4 +1,4 @@
-"""`bench overload` and `bench burst`: open arrivals at multiples of the cluster's capacity."""
+"""`bench overload`, `burst` and `surge`: open arrivals at multiples of the cluster's capacity."""
 
 import itertools
 from collections.abc import Iterator, Sequence
@@ -8,19 +8,23 @@ import numpy as np
 
 from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Timing
-from enbanc.lab.bench.rush import Phase
+from enbanc.lab.bench.rush import Arrivals, Phase
+from enbanc.lab.bench.surge import CLERK, Surge
+from enbanc.lab.bench.workloads import Precedents
 
 SHAPES = {
     "overload": ((0.5, 45), (1, 45), (1.5, 45), (3, 45), (10, 45)),
     "burst": ((0.5, 40), (2, 40), (0.5, 130)),
+    "surge": ((0.5, 40), (2, 40), (0.5, 130)),
 }
 """Each step's multiple of the capacity, and its seconds. What a step leaves waiting stays for the next."""
-TIMINGS = {"overload": Timing(0, 225, 0), "burst": Timing(15, 195, 0)}
+TIMINGS = {"overload": Timing(0, 225, 0), "burst": Timing(15, 195, 0), "surge": Timing(15, 195, 0)}
 """A third of the way through its window, the burst is at its height."""
 _SETTLING_S = 15
 """The start of each step, which is not measured."""
 _BIN_S, _AS_BEFORE = 5, 2
 """First tokens are as before once no such span's 90th percentile is over that multiple of the calm one."""
+_NEWCOMERS_AFTER_S = 70
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -47,6 +51,8 @@ class Recovery(msgspec.Struct, frozen=True):
 class Curve(msgspec.Struct, frozen=True):
     steps: list[Step]
     recovery: Recovery | None
+    newcomers_s: float | None = None
+    """After a surge: the 99th percentile of the first tokens of lawyers who have no other session open."""
 
 
 def phases(name: str, capacity: float) -> list[Phase]:
@@ -54,10 +60,15 @@ def phases(name: str, capacity: float) -> list[Phase]:
     return [Phase(end - s, end, times * capacity) for (times, s), end in zip(SHAPES[name], ends, strict=True)]
 
 
+def generate(name: str, capacity: float, seed: int, precedents: Precedents) -> Arrivals:
+    return (Surge if name == "surge" else Arrivals)(seed, precedents, phases(name, capacity))
+
+
 def curve(name: str, capacity: float, records: Sequence[Attempt]) -> Curve:
     each = phases(name, capacity)
     steps = [_step(records, phase, phase.visits_s / capacity) for phase in each]
-    return Curve(steps, _recovery(records, *each) if name == "burst" else None)
+    newcomers_s = _newcomers_s(records, each[1].ends + _NEWCOMERS_AFTER_S) if name == "surge" else None
+    return Curve(steps, _recovery(records, *each) if name == "burst" else None, newcomers_s)
 
 
 def lines(found: Curve) -> Iterator[str]:
@@ -69,11 +80,22 @@ def lines(found: Curve) -> Iterator[str]:
             f"{x.slowest_1pct:10.1f}  {x.median:6.1f}  {x.first_token_s:9.1f} s  "
             f"{x.waiting:7,}  {x.refused:7,}"
         )
+    if found.newcomers_s is not None:
+        yield f"newcomers from {_NEWCOMERS_AFTER_S} s after it: first token p99 {found.newcomers_s:.1f} s"
     if recovery := found.recovery:
         yield (
             f"first tokens were as before {recovery.took_s:.0f} s after the burst; "
             f"its backlog over the spare capacity is {recovery.least_s:.0f} s"
         )
+
+
+def _newcomers_s(records: Sequence[Attempt], since: float) -> float:
+    waits, open_until = [], dict[str, float]()
+    for each in sorted(records, key=lambda each: each.submitted):
+        if each.submitted >= since and each.submitted > open_until.get(each.user, -1):
+            waits.append(each.first_token_s)
+        open_until[each.user] = max(open_until.get(each.user, 0), each.ended or np.inf)
+    return float(np.percentile(waits or [np.inf], 99, method="higher"))
 
 
 def _written_s(records: Sequence[Attempt], begins: float, ends: float) -> float:
@@ -83,7 +105,7 @@ def _written_s(records: Sequence[Attempt], begins: float, ends: float) -> float:
 
 def _step(records: Sequence[Attempt], phase: Phase, multiple: float) -> Step:
     begins, ends = phase.begins + _SETTLING_S, phase.ends
-    alive = list(filter(Timing(begins, ends - begins).counts, records))
+    alive = [each for each in filter(Timing(begins, ends - begins).counts, records) if each.user != CLERK]
     begun = [(each, each.first) for each in alive if each.first is not None and each.first < ends]
     speeds = [speed for each, _ in begun if (speed := each.writing_speed) is not None] or [0.0]
     waits = [first - each.submitted for each, first in begun if first >= begins] or [np.inf]

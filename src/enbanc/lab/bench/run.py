@@ -26,7 +26,6 @@ from enbanc.lab.bench.client import Attempt
 from enbanc.lab.bench.load import Load, Timing, await_masking, enrol, play
 from enbanc.lab.bench.publishing import published
 from enbanc.lab.bench.report import BenchReport, assemble
-from enbanc.lab.bench.rush import Arrivals
 from enbanc.lab.bench.sessions import summarize
 from enbanc.lab.bench.workday import Workday
 from enbanc.lab.bench.workloads import Precedents, Recorded, Workload, WorkloadError
@@ -231,5 +230,5 @@ def _is_running(cluster: Cluster) -> bool:
 def _generate(plan: Plan, tokenizer: Tokenizer, capacity: float) -> Workload:
     precedents = Precedents(held_out_documents(), tokenizer)
     if capacity:
-        return Arrivals(plan.seed, precedents, overload.phases(plan.workload, capacity))
+        return overload.generate(plan.workload, capacity, plan.seed, precedents)
     return builtin.generate(plan.workload, plan.seed, precedents, plan.lanes)

@@ -21,18 +21,19 @@ class Phase(NamedTuple):
     ends: float
     visits_s: float
 
+    def times(self, rng: random.Random) -> Iterator[float]:
+        """Poisson arrivals."""
+        at_s = self.begins
+        while (at_s := at_s + rng.expovariate(self.visits_s)) < self.ends:
+            yield at_s
+
 
 class Arrivals(Workday):
     """Poisson arrivals, with a lane for each visit. Phases that overlap add up."""
 
     def __init__(self, seed: int, precedents: Precedents, phases: Iterable[Phase]) -> None:
         rng = random.Random(f"arrivals {seed}")
-        self.arrivals: list[float] = []
-        for begins, ends, visits_s in phases:
-            at_s = begins
-            while (at_s := at_s + rng.expovariate(visits_s)) < ends:
-                self.arrivals.append(at_s)
-        self.arrivals.sort()
+        self.arrivals = sorted(at_s for phase in phases for at_s in phase.times(rng))
         super().__init__(seed, precedents, len(self.arrivals))
 
     def requests(self, lane: int, last_output: LastOutput = tuple) -> Iterator[Request]:

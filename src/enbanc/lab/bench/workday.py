@@ -57,12 +57,14 @@ class Workday:
         for number in itertools.count(lane, self.lanes):
             yield from self.visit(number, RAMP_S * lane / self.lanes, last_output)
 
-    def visit(self, number: int, at_s: float, last_output: LastOutput) -> Iterator[Request]:
+    def visit(
+        self, number: int, at_s: float, last_output: LastOutput, length: Length = _PRECEDENT
+    ) -> Iterator[Request]:
         """One lawyer's drafts from one prompt."""
         rng, precedents = random.Random(f"visit {self._seed} {number}"), self._precedents
         user = self.users[self._user_ranks.draw(rng)]
         template = self.templates[self._template_ranks.draw(rng)]
-        own = precedents.prompt(rng.choice(self._starts), _PRECEDENT.draw(rng))
+        own = precedents.prompt(rng.choice(self._starts), length.draw(rng))
         prompt = f"{template}\n{self._parties(number, rng)}\n{own}"
         sampling = draw_sampling(rng)
         while True:

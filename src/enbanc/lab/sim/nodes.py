@@ -17,6 +17,7 @@ from enbanc.lab.sim.timeline import Timeline
 from enbanc.models.base import Model
 from enbanc.models.probe import FULL, SHORT, Probe
 from enbanc.tuning import Tuning
+from enbanc.wire.link import ServerReport
 from enbanc.wire.twins import Beat
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
@@ -198,6 +199,7 @@ class Server:
         self._time, self._firm, self._costs = time, firm, costs
         self._random = random.Random(f"stalls {seed} {link}")
         self._passing, self._frozen_s, self._frozen_until = False, 0.0, 0.0
+        self.told = ServerReport()
         self._due: Probe | None = None
         """As in `Watched`."""
         if firm.stalls_per_s:
@@ -244,7 +246,10 @@ class Server:
     def report(self) -> None:
         if self._connected and self._time.now >= self._frozen_until:
             self.scorer.caches.tick(self._time.now)
-            load = self.scorer.load
+            load, trip_s = self.scorer.load, self._firm.rtt_ms / 1e3 + 2 * self._costs.hop
+            quickest_s = min(self.told.quickest_s or math.inf, trip_s + self._firm.pass_ms / 1e3)
+            pass_s = self.scorer.batcher.meter.usual_s
+            self.told = ServerReport(quickest_s=quickest_s, round_trip_s=trip_s, pass_s=pass_s, load=load)
             for number, coordinator in self.coordinators.items():
                 coordinator.engine.overhear(self.link, load, self.scorer.progress([number]))
 

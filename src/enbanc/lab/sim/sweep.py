@@ -78,7 +78,7 @@ def draw(seed: int) -> Case:
 
     def scenario(conditions: Conditions) -> Scenario:
         before, slowdown = (Conditions(usual), Slowdown(at_s, conditions)) if at_s else (conditions, None)
-        return Scenario(before, _TIMING, coordinators=2, seed=seed, slowdown=slowdown)
+        return Scenario(before, _TIMING, coordinators=2, seed=seed, slowdown=slowdown, speed_floor=0)
 
     description = f"{count} firms, {'uneven' if spread else 'even'} weights, {prompts} prompts, {changes}"
     description += f" from {at_s:.0f} s" if at_s else ""

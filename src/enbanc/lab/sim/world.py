@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.config import GatewayConfig
 from enbanc.coordinator.engine import Decided, Engine
 from enbanc.decoding.arrays import I64, U16
 from enbanc.domain.roster import Member, Roster
@@ -27,10 +28,12 @@ from enbanc.lab.bench.workloads import Request, Workload, blinded
 from enbanc.lab.conditions import Conditions, Firm, firm_name
 from enbanc.lab.links.shaping import Cap
 from enbanc.lab.sim.drafter import Timed
+from enbanc.lab.sim.gateway import Gateway
 from enbanc.lab.sim.nodes import Coordinator, Costs, Link, Server
 from enbanc.lab.sim.outages import Outage
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
+from enbanc.store.tables.queue import Open
 from enbanc.tagging.tags import LONG_RUN
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Spenders
@@ -65,14 +68,16 @@ class Scenario:
     costs: Costs = field(default_factory=Costs)
     slowdown: Slowdown | None = None
     outage: Outage | None = None
+    speed_floor: float = GatewayConfig(store="none").speed_floor
 
 
 @dataclass(slots=True)
 class _Playing:
     record: Attempt
-    owner: Coordinator
+    prompt: I64
     rest: Iterator[Request]
     output: list[int]
+    owner: Coordinator | None = None
 
 
 def _drafters(scenario: Scenario, codes: U16) -> list[Timed]:
@@ -131,6 +136,8 @@ class World:
         self._tell_spenders()
         self._report()
         self._divide()
+        nodes, settings = (self.coordinators, self.servers), (scenario.speed_floor, scenario.tuning)
+        self.gateway = Gateway(time, nodes, settings, self._choose, self._move)
 
     def play(self, workload: Workload) -> tuple[list[Attempt], defaultdict[str, float]]:
         """Returns the sessions that count, and what was used inside the window."""
@@ -166,7 +173,7 @@ class World:
         self.time.at(self.time.now + _REPORT_S, self._report)
 
     def _held(self) -> dict[str, int]:
-        held = Counter(playing.owner.number for playing in self._playing.values())
+        held = Counter(playing.owner.number for playing in self._playing.values() if playing.owner)
         return {str(each.number): held[each.number] for each in self.coordinators}
 
     def _divide(self) -> None:
@@ -200,15 +207,25 @@ class World:
         now, name = self.time.now, next(self._names)
         record = Attempt.of(request, lane, now)
         tokens, user = self._encode(request.body["prompt"]), zlib.crc32(request.user.encode())
-        tag = affinity = None
-        if self._scenario.cache and len(tokens) >= LONG_RUN:
-            tag = handle_of(f"{user} {tokens[:LONG_RUN]}")
-            affinity = Affinity.of(tag, len(tokens), self._scenario.tuning)
-        held = self._held()
-        bids = [Bid(held[str(each.number)], 0, each.engine.span) for each in self.coordinators]
-        self._playing[name] = _Playing(record, self.coordinators[choose(bids, affinity)], rest, output)
+        is_tagged = self._scenario.cache and len(tokens) >= LONG_RUN
+        tag = handle_of(f"{user} {tokens[:LONG_RUN]}") if is_tagged else None
+        self._playing[name] = _Playing(record, tokens, rest, output)
         self._records.append(record)
-        self.time.at(now + self._scenario.costs.submit, self._open, name, tokens, user, tag)
+        record.queued = self.gateway.submit(name, request.user, tokens, tag)
+
+    def _choose(self, session: Open) -> str:
+        affinity = (
+            None if session.tag is None else Affinity.of(session.tag, session.size, self._scenario.tuning)
+        )
+        held = self._held()
+        return str(choose([Bid(held[str(x.number)], 0, x.engine.span) for x in self.coordinators], affinity))
+
+    def _move(self, session: Open) -> None:
+        playing = self._playing[session.id]
+        if playing.owner:
+            self._cancel(session.id, playing.owner)
+        playing.owner = None if session.owner is None else self.coordinators[int(session.owner)]
+        self.time.at(self.time.now + self._scenario.costs.submit, self._open, session)
 
     def _encode(self, prompt: str) -> I64:
         """Prompts share most lines, and none of the stand-ins' tokens runs over a line break."""
@@ -219,24 +236,32 @@ class World:
         }
         return np.concatenate([encode(first), *(self._lines[line] for line in rest)])
 
-    def _open(self, name: str, tokens: I64, user: int, tag: int | None) -> None:
-        record, owner = self._playing[name].record, self._playing[name].owner
-        self._prompt_tokens += len(tokens)
+    def _open(self, session: Open) -> None:
+        if not (playing := self._playing.get(name := session.id)) or not (owner := playing.owner):
+            return
+        record, user = playing.record, zlib.crc32(session.user.encode())
+        self._prompt_tokens += len(playing.prompt)
         settings = Settings(seed=0, max_tokens=record.body["max_tokens"], temperature=0)
-        owner.engine.open(name, (tokens % CANDIDATES).tolist(), 0, settings, record.submitted, user=user)
-        if tag is not None:
-            owner.engine.tag(name, Tagged(handle_of(name), [tag]))
+        prefix = (playing.prompt % CANDIDATES).tolist() + record.tokens
+        started = self.time.now if record.queued else record.submitted
+        owner.engine.open(name, prefix, len(record.tokens), settings, started, user=user)
+        if session.tag is not None:
+            owner.engine.tag(name, Tagged(handle_of(name), [session.tag]))
         owner.wake(self.time.now)
 
     def _commit(self, decided: Decided) -> None:
-        if (playing := self._playing.get(decided.session)) is None:
+        if not (playing := self._playing.get(decided.session)) or not playing.owner:
             return
         record, now = playing.record, self.time.now
         self._note_pause(record)
         record.receive(decided.tokens, now, self._scenario.timing.window)
+        self.gateway.note(decided.session, len(record.tokens))
+        if not decided.start:
+            session = self.gateway.sessions[decided.session]
+            playing.owner.engine.fairness.refund(zlib.crc32(session.user.encode()), session.warm)
         if record.stopped or len(record.tokens) == record.body["max_tokens"]:
             record.ended, record.outcome = now, "finished"
-            del self._playing[decided.session]
+            del self._playing[decided.session], self.gateway.sessions[decided.session]
             self.time.at(now + self._scenario.costs.submit, self._cancel, decided.session, playing.owner)
             playing.output[:] = record.tokens
             self._next(record.lane, playing.rest, playing.output)

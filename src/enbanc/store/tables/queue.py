@@ -10,7 +10,8 @@ from enbanc.store.database import Batch, Database
 from enbanc.store.errors import Damaged
 from enbanc.store.integrity.inventory import apart
 
-_SELECT = "SELECT id, roster, user_id, {}, tier, warm, unread, tag, number, owner, epoch, count FROM live"
+_PART = """SELECT id, roster, user_id, {} AS firm, tier, warm, unread, tag, number, owner, epoch, count
+           FROM live WHERE owner IS {} AND number > $1 ORDER BY number LIMIT $2"""
 _FIRM = "coalesce((SELECT firm FROM users WHERE id = live.user_id), '')"
 
 
@@ -52,27 +53,32 @@ class Open(msgspec.Struct, frozen=True, gc=False):
         return Ticket(int(self.tier), self.warm, self.unread, self.tag)
 
     @property
-    def is_cold(self) -> bool:
-        return self.warm <= self.unread
+    def size(self) -> int:
+        return self.warm + self.unread + self.count
+
+
+def _page(firm: str, *, running: bool) -> str:
+    """Those that run and those that wait have an index each."""
+    runs, waits = _PART.format(firm, "NOT NULL"), _PART.format(firm, "NULL")
+    both = (
+        f"SELECT * FROM ({runs}) AS runs UNION ALL SELECT * FROM ({waits}) AS waits ORDER BY number LIMIT $2"
+    )
+    return runs if running else both
 
 
 class Queue:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    async def running(self) -> list[Open]:
-        return await self._read("owner IS NOT NULL")
+    async def page(self, after: int, limit: int, *, running: bool = False) -> list[Open]:
+        """In order of arrival, from after that number: all open sessions, or only those that are `running`.
 
-    async def waiting(self, after: int, limit: int) -> list[Open]:
-        """In order of arrival, from after that number."""
-        return await self._read("owner IS NULL AND number > $1 ORDER BY number LIMIT $2", after, limit)
-
-    async def _read(self, which: str, *arguments: int) -> list[Open]:
-        """A firm only orders the queue, so a user whose row cannot be read counts as having none."""
+        A firm only orders the queue, so a user whose row cannot be read counts as having none.
+        """
         try:
-            rows = await self._database.read(f"{_SELECT.format(_FIRM)} WHERE {which}", *arguments)
+            rows = await self._database.read(_page(_FIRM, running=running), after, limit)
         except Damaged:
-            rows = await self._database.read(f"{_SELECT.format('NULL')} WHERE {which}", *arguments)
+            rows = await self._database.read(_page("NULL", running=running), after, limit)
             parts, _ = await apart(self._firms, list({row[2] for row in rows}))
             firms = ChainMap(*parts)
             rows = [(*row[:3], firms.get(row[2], ""), *row[4:]) for row in rows]
