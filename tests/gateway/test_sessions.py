@@ -22,6 +22,7 @@ async def test_a_session_shows_its_text_and_every_setting_used(rig: Rig) -> None
         "waiting_for": [],
         "place": None,
         "wait_s": None,
+        "wait_reason": None,
         "reading": None,
         "roster": rig.puppet.roster.id,
     }

@@ -174,7 +174,9 @@ async def test_the_queue_is_one_line_to_its_waiters_and_to_the_operator(rig: Rig
     first = await fill(rig)
     rig.puppet.report([], queue={first: Queued(False, 1, 500)})
     job, draft = await rig.user.create(service_tier="flex"), await rig.user.create()
-    await shows(rig.user, job, place=3, wait_s=None)
+    await shows(rig.user, job, place=3, wait_s=None, wait_reason="bulk")
+    await shows(rig.user, draft, wait_reason="queue")
+    await shows(rig.user, first, wait_reason="reading")
     await until(lambda: rig.admin.metric("enbanc_queue_wait_seconds"))
     recent = (await rig.admin.get("/v1/admin/status"))["recent"]
     assert (recent["queued"], recent["held_back"], recent["wait_s"] > 0) == (3, 1, True)

@@ -79,6 +79,7 @@ class Session(_Overview, frozen=True, kw_only=True):
     place: int | None = None
     slow_reason: str | None = None
     wait_s: int | None = None
+    wait_reason: str | None = None
     reading: Reading | None = None
     prompt: str
     messages: list[Turn]

@@ -1,8 +1,14 @@
 """The events of a session's stream, as a gateway sends them and a client reads them."""
 
+from typing import Literal
+
 import msgspec
 
 from enbanc.domain.session import FinishReason
+
+WaitReason = Literal["queue", "bulk", "share", "room", "reading", "firm"]
+"""The cluster is full; lawyers go before bulk work; its user is over her share; a firm's memory is full; the
+firms are reading its text; or a firm does not answer."""
 
 
 class Commit(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -28,7 +34,8 @@ class Queued(msgspec.Struct, frozen=True):
 
     place: int
     wait_s: int | None
-    """The expected seconds until it starts. None once it only waits for the firms to read its prompt."""
+    """The expected seconds until it starts, if recent starts support a figure."""
+    wait_reason: WaitReason = "queue"
 
 
 class Reading(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from enbanc.chores import persist
+from enbanc.domain import events
 from enbanc.wire.cells import Affinity, Bid, choose
 from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.dialling import dial
@@ -157,7 +158,7 @@ class Feeds:
         for session, firms in (each for status in statuses for each in status.paused.items()):
             self.paused[session] = [*self.paused.get(session, ()), *firms]
 
-    def place(self, session: str, *, begun: bool = False) -> int | None:
+    def place(self, session: str, *, begun: bool = False) -> events.Queued | None:
         """Counted from 1 over all coordinators, or None if the session is in no queue.
 
         One that has `begun` awaits no first token, whatever an old status says.
@@ -166,7 +167,10 @@ class Feeds:
         own = next((queue[session] for queue in queues if session in queue), None)
         if own is None or (begun and not (own.held_back or own.lacks_room)):
             return None
-        return 1 + sum(other < own for queue in queues for other in queue.values())
+        place = 1 + sum(other < own for queue in queues for other in queue.values())
+        return events.Queued(
+            place, None, "share" if own.held_back else "room" if own.lacks_room else "reading"
+        )
 
     def choose(self, roster: str, affinity: Affinity | None = None) -> str | None:
         """The coordinator that should own a new session, among those best able to serve it."""

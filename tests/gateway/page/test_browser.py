@@ -50,11 +50,20 @@ async def test_signing_in_and_out(page: Page, rig: Rig) -> None:
 
 
 async def test_a_waiting_lawyer_sees_her_place_until_the_first_word(page: Page, rig: Rig) -> None:
-    await sign_in(page, rig.url, rig.user.key)
+    await sign_in(page, await rig.only_gateway(heartbeat_s=0.2), rig.user.key)
     session = await start(page, "The Licensee ")
-    rig.puppet.report([], queue={"earlier": Queued(False, 1, 500), session: Queued(False, 2, 4)})
-    await expect(page.locator("#draft-notice")).to_contain_text("number 2 in the queue")
-    await expect(page.locator("#draft-state")).to_have_text("Queued")
+    for own, label, said in (
+        (
+            Queued(False, 2, 4, lacks_room=True),
+            "Queued",
+            "no memory free for this text yet. This draft is number 2",
+        ),
+        (Queued(True, 2, 4), "Queued", "your share of the service. This draft is number 2 in the queue."),
+        (Queued(False, 2, 4), "Reading", "The firms are reading your text."),
+    ):
+        rig.puppet.report([], queue={"earlier": Queued(False, 1, 500), session: own})
+        await expect(page.locator("#draft-notice")).to_contain_text(said)
+        await expect(page.locator("#draft-state")).to_have_text(label)
     await rig.puppet.commit(session, rig.spell("shall"))
     await expect(page.locator("#draft-state")).to_have_text("Writing")
     await expect(page.locator("#draft-notice")).not_to_contain_text("queue")
@@ -64,11 +73,12 @@ async def test_a_lawyer_in_the_queue_can_reload_and_stop(page: Page, rig: Rig) -
     await sign_in(page, await rig.only_gateway(max_sessions=1, heartbeat_s=0.2), rig.user.key)
     _, ahead = await rig.user.create(), await rig.user.create()
     await start(page, "The Licensee ")
-    await expect(page.locator("#draft-notice")).to_contain_text("number 2 in the queue, and should start")
+    await expect(page.locator("#draft-notice")).to_contain_text("busy. This draft is number 2 in the queue.")
     await page.reload()
     await expect(page.locator("#draft-state")).to_have_text("Queued")
     await rig.user.call("POST", f"/v1/sessions/{ahead}/cancel")
     await expect(page.locator("#draft-notice")).to_contain_text("number 1 in the queue")
+    await expect(page.locator("#draft-state")).to_have_text("Queued")
     await page.locator("#stop").click()
     await expect(page.locator("#draft-state")).to_have_text("Stopped")
     await expect(page.locator("#draft-notice")).not_to_contain_text("queue")

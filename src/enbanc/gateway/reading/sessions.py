@@ -66,9 +66,9 @@ class SessionService:
         position = None if owned else self._admission.position(session_id)
         if position and (position.bulk or not begun):
             unread = sum(len(status.queue) for status in self._feeds.live.values())
-            return Queued(unread + position.place, math.ceil(position.wait_s or 0) or None)
-        place = self._feeds.place(session_id, begun=begun)
-        return Queued(place, None) if place else None
+            wait_s = math.ceil(position.wait_s) if position.wait_s else None
+            return Queued(unread + position.place, wait_s, "bulk" if position.bulk else "queue")
+        return self._feeds.place(session_id, begun=begun)
 
     def reading(self, session_id: str) -> Reading | None:
         return reading_of(session_id, self._feeds)

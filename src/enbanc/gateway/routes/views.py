@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from enbanc.domain.events import Queued, Reading
+from enbanc.domain.events import Queued, Reading, WaitReason
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
 from enbanc.domain.roster import Roster
@@ -57,7 +57,8 @@ class OutputView(Overview, kw_only=True):
     place: int | None
     """In the queue, from 1. Null if it does not wait."""
     wait_s: int | None
-    """The expected seconds until it starts. Null once it only waits for the firms to read its prompt."""
+    """The expected seconds until it starts. Null unless recent starts support a figure."""
+    wait_reason: WaitReason | None
     reading: Reading | None
     """Null unless the firms are reading its long prompt."""
     tokens: list[int]
@@ -167,6 +168,13 @@ def output_view(
         **_overview(session, waiting_for),
         place=queued.place if queued else None,
         wait_s=queued.wait_s if queued else None,
+        wait_reason="firm"
+        if waiting_for
+        else "reading"
+        if reading
+        else queued.wait_reason
+        if queued
+        else None,
         reading=reading,
         tokens=transcript.tokens,
         text=text,

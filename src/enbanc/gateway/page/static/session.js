@@ -4,7 +4,6 @@ import { ALWAYS, outputPath, persist, sessionPath, sleep } from "./api.js";
 import { counted, listed, number, percent, say } from "./dom.js";
 import { announceDeleted } from "./kept.js";
 import { retrying } from "./refusals.js";
-import { isBeingRead } from "./states.js";
 import { follow, ifStreamIsFree } from "./stream.js";
 
 const POLL_MS = 500;
@@ -17,6 +16,13 @@ const NOTHING_ADDED =
   "To go on, choose “Edit and continue” and write the first words of the next sentence.";
 const THINKING = "The models are thinking before they write.";
 const ONLY_THOUGHT = "There is no clause: the models had not finished thinking. Try another seed, or start again.";
+const WAITS = {
+  queue: "The service is busy.",
+  bulk: "Other drafts go first, since this one counts as bulk work.",
+  share: "Your other drafts are using your share of the service.",
+  room: "A firm has no memory free for this text yet.",
+};
+const NO_WAIT = { place: null, wait_reason: null, reading: null };
 const ENDINGS = {
   length: ["The length limit cut this clause off. Choose “Edit and continue” to carry on from here.", "wait"],
   cancelled: ["This draft was stopped.", "plain"],
@@ -42,18 +48,18 @@ export async function watch(api, session, signal, onChange) {
     Object.assign(session, { lost: false, text: session.text + text }, changes);
     onChange(text);
   };
-  change(session.state === "queued" ? {} : { place: null });
+  change(session.state === "queued" || session.reading ? {} : NO_WAIT);
   if (session.finish_reason) return;
   const running = () => change({ state: "running", waiting_for: [] });
   const on = {
     connected: running,
     resumed: running,
-    queued: ({ place, wait_s }) => change({ place, wait_s, reading: null }),
-    reading: (reading) => change({ reading, place: null }),
+    queued: ({ place, wait_s, wait_reason }) => change({ place, wait_s, wait_reason, reading: null }),
+    reading: (reading) => change({ reading, place: null, wait_reason: "reading" }),
     paused: ({ waiting_for }) => change({ state: "paused", waiting_for }),
     lost: () => change({ lost: true }),
     commit: ({ start, tokens, text, thought = "" }) =>
-      change({ count: start + tokens.length, thought: session.thought + thought, place: null, reading: null }, text),
+      change({ count: start + tokens.length, thought: session.thought + thought, ...NO_WAIT }, text),
   };
   const stream = () => follow(api, session.id, session.count, signal, on);
   let ending = null;
@@ -62,19 +68,19 @@ export async function watch(api, session, signal, onChange) {
   session.thought += thought;
   // Deleting a session ends its stream just as stopping it does.
   if (finish_reason === "cancelled") await persist(() => api.read(outputPath(session.id), { signal }), signal);
-  change({ finish_reason, error, unknown_placeholders, waiting_for: [], place: null, reading: null }, text);
+  change({ finish_reason, error, unknown_placeholders, waiting_for: [], ...NO_WAIT }, text);
 }
 
 /** Catch up once without a stream. Returns what the stream's `done` event would, if the session has ended. */
 async function poll(api, session, signal, change) {
-  await sleep(session.place && session.wait_s ? QUEUED_POLL_MS : POLL_MS);
+  await sleep(["queue", "bulk"].includes(session.wait_reason) ? QUEUED_POLL_MS : POLL_MS);
   const ask = () => api.read(outputPath(session.id), { signal });
   const now = await persist(ask, signal, () => change({ lost: true }));
-  const { state, waiting_for, place, wait_s, reading, count, text, thought, finish_reason } = now;
+  const { state, waiting_for, place, wait_s, wait_reason, reading, count, text, thought, finish_reason } = now;
   signal.throwIfAborted();
   const added = text.slice(session.text.length);
   if (finish_reason) return { ...now, text: added, thought: thought.slice(session.thought.length) };
-  if (count >= session.count) change({ state, waiting_for, place, wait_s, reading, count, thought }, added);
+  if (count >= session.count) change({ state, waiting_for, place, wait_s, wait_reason, reading, count, thought }, added);
   return null;
 }
 
@@ -99,7 +105,7 @@ export const hasOnlyThought = ({ finish_reason, thought, text }) => ["stop", "le
 export const sayState = (box, session, noun = "draft") => say(box, ...notice(session, noun));
 
 function notice(session, noun) {
-  const { lost, waiting_for, place, wait_s, reading, finish_reason, error, text } = session;
+  const { lost, waiting_for, place, wait_s, wait_reason, reading, finish_reason, error, text } = session;
   if (lost) return [RECONNECTING, "wait"];
   if (waiting_for.length) {
     const why = "Every word needs every firm's model. Drafting will resume by itself.";
@@ -109,12 +115,11 @@ function notice(session, noun) {
     const [done, left] = [reading.read / reading.total, reading.wait_s ? `, ${roughly(reading.wait_s)} left` : ""];
     return [`The firms are reading the contract: ${percent(done, 0)}${left}.`, "busy", done];
   }
-  if (isBeingRead(session)) return [READING, "busy"];
+  if (wait_reason === "reading") return [READING, "busy"];
   if (place) {
-    const estimate = wait_s >= 10 ? `in ${roughly(wait_s)}` : "shortly";
-    const when = `and should start ${estimate}. It keeps its place if you close this page.`;
-    const why = wait_s === null ? "Other texts are ahead at the firms." : "The service is busy.";
-    return [`${why} This ${noun} is number ${number(place)} in the queue, ${when}`, "wait"];
+    const when = wait_s === null ? "" : `, and should start ${wait_s >= 10 ? `in ${roughly(wait_s)}` : "shortly"}`;
+    const where = `This ${noun} is number ${number(place)} in the queue${when}.`;
+    return [`${WAITS[wait_reason] ?? ""} ${where} It keeps its place if you close this page.`.trim(), "wait"];
   }
   if (hasOnlyThought(session)) return [ONLY_THOUGHT, "wait"];
   if (!finish_reason && session.thought && !text) return [THINKING, "busy"];
