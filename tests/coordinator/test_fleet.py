@@ -1,6 +1,7 @@
 """Servers come and go with no numbers to pick, and none sheds a dispute or inherits another's."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import time
@@ -15,6 +16,7 @@ from enbanc.coordinator.firms.links import Links
 from enbanc.coordinator.firms.trust import Trust
 from enbanc.coordinator.firms.vetting import Vetting
 from enbanc.coordinator.repeating import repeat
+from enbanc.lab.ports import Ports
 from enbanc.store import Unavailable
 from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
 from enbanc.wire.fleet import Apply
@@ -23,6 +25,7 @@ from enbanc.worker import node
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.marks import marks_of
 from tests.coordinator.court import HELLO, Court, until
+from tests.coordinator.test_elastic_firm import readiness
 from tests.worker.test_holdings import flat
 
 
@@ -43,8 +46,10 @@ class Firm:
         for chore in vetting.review, vetting.announce, vetting.save_caps, court.links.fleet.review:
             self.tasks.append(asyncio.create_task(repeat(0.05, chore)))
 
-    def launch(self, *marks: str, own_disk: bool = True) -> Running:
-        config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[self.court.address])
+    def launch(self, *marks: str, own_disk: bool = True, **settings: object) -> Running:
+        config = WorkerConfig(
+            firm="a", identity="", models=["m"], coordinators=[self.court.address], **settings
+        )
         self._monkeypatch.setattr(node, "marks_of", lambda _: marks)
         credentials = self.court.issue(Role.FIRM, "a") if own_disk else self.credentials
         running = Running(node.Worker(config, credentials, Holdings({"m": flat("model-a")}, 1)))
@@ -103,6 +108,26 @@ async def test_coordinators_that_allot_at_once_give_no_number_twice(court: Court
     assert sorted(await asyncio.gather(*asked)) == sorted([*range(8)] * 3)
     tenures = (await Standings(court.store).read()).tenures
     assert sorted(tenure.allotted for tenure in tenures.values()) == [*range(1, 9)]
+
+
+async def test_a_server_is_ready_only_while_it_is_used_and_stays(firm: Firm, monkeypatch) -> None:
+    async def answers(status: int) -> None:
+        async with asyncio.timeout(60):
+            while await readiness(port) != status:  # noqa: ASYNC110
+                await asyncio.sleep(0.02)
+
+    monkeypatch.setattr(node, "_FAREWELL_S", 600.0)
+    monkeypatch.setattr(firm.court.links.fleet, "hear_leaving", lambda *_: None)
+    firm.court.links.remove(firm.court.panel.id)
+    with contextlib.closing(Ports()) as ports:
+        running = firm.launch("host", metrics=f"127.0.0.1:{(port := ports.reserve())}")
+        await until(lambda: firm.court.links.servers)
+        await answers(503)
+        firm.court.convene("model-a")
+        await answers(200)
+        running.stop.set()
+        await answers(503)
+        assert running.worker.routes
 
 
 async def test_a_clean_stop_is_no_loss(firm: Firm, monkeypatch) -> None:

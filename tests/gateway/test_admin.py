@@ -270,6 +270,24 @@ async def test_another_fingerprint_for_the_same_weights_is_seated_only_by_name(r
     assert "has model model-1" in await enbanc(rig, "rosters", "roll-out", "firm-01", "model-1")
 
 
+async def test_a_roll_out_that_would_shrink_a_firm_needs_the_operators_word(rig: Rig) -> None:
+    rig.puppet.offer({"firm-01": ["model-1", "some", "all"]})
+    [first] = rig.puppet.servers
+    rig.puppet.servers.append(replace(first, server=1, offers=first.offers[::2]))
+    rig.puppet.report([])
+
+    async def offered() -> bool:
+        firms = (await rig.admin.get("/v1/admin/status"))["firms"]
+        return any(len(firm["servers"]) == 2 for firm in firms)
+
+    await until(offered)
+    assert "has model all" in await enbanc(rig, "rosters", "roll-out", "firm-01", "all")
+    refusal = " ".join((await enbanc(rig, "rosters", "roll-out", "firm-01", "some", status=1)).split())
+    assert "from 2 servers to 1" in refusal and "not yet on firm-01/1" in refusal
+    assert "has model some" in await enbanc(rig, "rosters", "roll-out", "firm-01", "some", "--shrink")
+    await enbanc(rig, "rosters", "weigh", "firm-01=7")
+
+
 async def test_a_model_whose_scores_follow_the_processor_gets_no_new_seat(rig: Rig) -> None:
     rig.puppet.offer({"firm-01": ["model-1"]})
     offers = rig.puppet.servers[0].offers

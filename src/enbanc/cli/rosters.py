@@ -34,10 +34,10 @@ class _Edit:
             raise ClientError(f"{firm} is not in the current roster; `enbanc rosters show` lists its firms")
         return self.seats[firm]
 
-    def adopt(self, tokenizer: str | None = None) -> None:
+    def adopt(self, tokenizer: str | None = None, *, shrink: bool = False) -> None:
         before = self._current.id if self._current else "none"
         record = self._client.call(
-            "POST", _ROSTERS, RosterRecord, NewRoster(list(self.seats.values()), before, tokenizer)
+            "POST", _ROSTERS, RosterRecord, NewRoster(list(self.seats.values()), before, tokenizer, shrink)
         )
         if not record.current:
             raise ClientError(f"roster {record.id} was adopted, but another has replaced it since")
@@ -139,6 +139,7 @@ def roll_out(
     model: Annotated[
         str | None, Argument(help="By default the one model that the firm offers and no roster has had.")
     ] = None,
+    shrink: Annotated[bool, Option("--shrink", help="Go ahead though fewer of its servers hold it.")] = False,
 ) -> None:
     """Give new sessions a firm's new model. The firm serves both until the old roster has drained."""
     edit = _Edit(client)
@@ -155,7 +156,7 @@ def roll_out(
     if len(others) > 1:
         raise ClientError(f"{firm} offers several other models; name one of {', '.join(others)}")
     seat.model = others[0]
-    edit.adopt()
+    edit.adopt(shrink=shrink)
     typer.echo(f"{firm} has model {seat.model} in it.")
 
 

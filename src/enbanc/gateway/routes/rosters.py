@@ -47,11 +47,14 @@ class NewRoster(msgspec.Struct, forbid_unknown_fields=True):
 
     `tokenizer` names the stored tokenizer whose BOS, EOS and chat template the roster is to have.
     By default it keeps the current roster's, or else takes the first that a member has.
+
+    A firm's model is not changed to one that fewer of its servers hold, unless `shrink` allows that.
     """
 
     members: Annotated[list[Seat], Meta(min_length=1, max_length=MAX_FIRMS)]
     replaces: Id | None = None
     tokenizer: Id | None = None
+    shrink: bool = False
 
 
 class RosterList(msgspec.Struct):
@@ -186,6 +189,8 @@ async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> 
         if offer.unportable:
             message = f"model {offer.model} of {seat.firm} cannot be served: {offer.unportable}"
             raise ApiError(409, "model_not_offered", message, "members")
+        if (old := sitting.get(seat.firm)) and old.model != offer.model and not new.shrink:
+            _require_as_many(gateway, seat.firm, old.model, offer.model)
     vocabulary = await _vocabulary(gateway, new, current, [offer.vocabulary for offer in chosen])
     last = await gateway.store.rosters.last_weights()
     members = tuple(
@@ -196,6 +201,21 @@ async def _compose(gateway: Gateway, new: NewRoster, current: Roster | None) -> 
         return Roster(members, vocabulary, min(offer.context for offer in chosen))
     except ValueError as error:
         raise RequestError(f"members: {error}", "members") from None
+
+
+def _require_as_many(gateway: Gateway, firm: str, old: str, new: str) -> None:
+    """The slowest firm sets everybody's pace, and a firm with one server has no cover."""
+    holders = defaultdict[str, set[int]](set)
+    for server in gateway.coordinators.feeds.links():
+        for offer in server.offers if server.firm == firm else ():
+            holders[offer.model].add(server.server)
+    if len(holders[new]) < len(holders[old]):
+        lacking = ", ".join(f"{firm}/{number}" for number in sorted(holders[old] - holders[new]))
+        message = (
+            f"{firm} would go from {len(holders[old])} servers to {len(holders[new])}, since model {new} is "
+            f"not yet on {lacking}. Wait until it is, or allow that with --shrink"
+        )
+        raise ApiError(409, "firm_would_shrink", message, "shrink")
 
 
 async def _vocabulary(
