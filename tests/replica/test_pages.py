@@ -1,10 +1,12 @@
 """One node's database opens, but a page in it is damaged."""
 
+import asyncio
 import signal
 from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 from typing import cast
+from unittest.mock import AsyncMock
 
 import asyncpg
 import pytest
@@ -118,6 +120,39 @@ async def test_a_blank_page_is_found_while_the_primary_still_has_it_cached(trio:
     finally:
         overwritten(0, sound)(file)
     assert f"{relation} is blank or missing" in found
+
+
+async def test_a_standby_shares_a_large_table_among_connections_and_finds_the_first_lost_page(
+    trio: Trio, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    primary, standby, _ = await trio.healthy()
+    files = SimpleNamespace(identity=trio.issue(Role.STORE, "admin"), data=trio.folder(standby) / "postgres")
+    owner = await pages.login(trio.nodes[primary], cast(Disk, files))
+    await owner.execute(
+        "CREATE TABLE public.wide (n int PRIMARY KEY, filler text) WITH (fillfactor = 10);"
+        "INSERT INTO public.wide SELECT generate_series(1, 1000), repeat('x', 900)"
+    )  # a row on each page
+    await owner.execute("VACUUM FREEZE public.wide")
+    await owner.execute("CHECKPOINT")
+    path, written = await owner.fetchrow("SELECT pg_relation_filepath('public.wide'), pg_current_wal_lsn()")
+    async with superuser(trio, standby) as admin:
+        while await admin.fetchval("SELECT pg_last_wal_replay_lsn() < $1", written):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        await admin.execute("CHECKPOINT")
+    monkeypatch.setattr(pages, "_LARGE", 400)
+    monkeypatch.setattr(pages, "login", login := AsyncMock(side_effect=pages.login))
+    assert await pages.damage(trio.nodes[standby], cast(Disk, files)) == ""
+    assert login.await_count > 1
+    sound = (file := files.data / path).read_bytes()
+    try:
+        for page in 950, 450:
+            overwritten(page * PAGE, bytes(PAGE))(file)
+            found = await pages.damage(trio.nodes[standby], cast(Disk, files))
+            assert found.startswith(f"page {page} of public.wide is blank or missing")
+    finally:
+        overwritten(0, sound)(file)
+    await owner.execute("DROP TABLE public.wide")
+    owner.terminate()
 
 
 async def test_a_check_that_gets_no_answer_is_given_up(trio: Trio, monkeypatch: pytest.MonkeyPatch) -> None:

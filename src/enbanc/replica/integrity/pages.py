@@ -8,8 +8,9 @@ in an index, to a row or to another of its pages, may lead to such a page.
 import asyncio
 import contextlib
 import math
+import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -26,6 +27,9 @@ _BATCH = 200
 """Pages in one transaction, which must be too short to hold up a standby's replay."""
 _SMALL, _TOGETHER = 16, 40
 """Most relations have a page or two. Those with at most so many are read so many to a statement."""
+_LARGE = 25 * _BATCH
+"""A standby in a hurry reads a relation of more pages on several connections, and so on several cores."""
+_MOST_HELPERS = 3
 _LONGEST_REST_S = 5.0
 """A batch that was frozen or stalled did no more work for it."""
 _PATIENCE_S = 30.0
@@ -40,6 +44,8 @@ NO_ROOM = "could not write init file"
 """A login must sometimes write that cache, and on a full disk fails with the code for corruption."""
 _OUT_OF_REACH = asyncpg.UndefinedTableError, asyncpg.InvalidSchemaNameError, asyncpg.LockNotAvailableError
 """It was dropped meanwhile. Or the log ends with it locked, and then only a promotion frees it."""
+_SETTINGS = """SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';
+    SET enable_seqscan = on; SET work_mem = '32MB'"""
 _RELATIONS = """
     SELECT t.oid::regclass::text, t.oid < 16384 AS catalogue, ARRAY(
         SELECT i.oid::regclass::text
@@ -196,10 +202,14 @@ def shows_damage(error: asyncpg.PostgresError) -> bool:
 
 
 async def _look(node: str, disk: Disk, rest: Callable[[], float], *, by_index: bool) -> str:
-    connection = None
+    connections: list[Connection] = []
+
+    async def dial() -> Connection:
+        connections.append(await login(node, disk, by_index=by_index))
+        return connections[-1]
+
     try:
-        connection = await login(node, disk, by_index=by_index)
-        await _Inspection(connection, disk.data, rest).run()
+        await _Inspection(await dial(), disk.data, rest, dial).run()
     except _Lost as lost:
         return lost.finding
     except outcomes.Unreadable as error:
@@ -209,7 +219,7 @@ async def _look(node: str, disk: Disk, rest: Callable[[], float], *, by_index: b
             return str(error)
         raise
     finally:
-        if connection:
+        for connection in connections:
             connection.terminate()
     return ""
 
@@ -220,8 +230,17 @@ def _parts(table: str, indexes: list[str]) -> list[_Part]:
 
 
 class _Inspection:
-    def __init__(self, connection: Connection, data: Path, rest: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        data: Path,
+        rest: Callable[[], float],
+        dial: Callable[[], Awaitable[Connection]] | None = None,
+    ) -> None:
+        """`dial` gives one more connection to the same server."""
         self._connection = connection
+        self._dial = dial
+        self._helpers: list[_Inspection] = []
         self._data = data
         self._outcomes_due = math.inf
         self._at_outcomes = False
@@ -230,10 +249,7 @@ class _Inspection:
         self._watchdog: asyncio.TimerHandle | None = None
 
     async def run(self) -> None:
-        await self._connection.execute(
-            "SET search_path = pg_catalog; SET synchronous_commit = local; SET lock_timeout = '1s';"
-            "SET enable_seqscan = on; SET work_mem = '32MB'"
-        )
+        await self._connection.execute(_SETTINGS)
         # Whether an extension is seen depends on `pg_xact`, so nothing is concluded before that is checked.
         if await self._has("pg_walinspect", must=await outcomes.has_begun(self._ask, self._data)):
             await self._check_outcomes()
@@ -293,14 +309,47 @@ class _Inspection:
 
     async def _check(self, table: str, relation: str, index: str | None, links: str) -> None:
         """Reads the relation, and follows those of the index's links into it that may lead nowhere."""
-        size, blanks = await self._size(relation), []
-        for first in range(0, size or 1, _BATCH):
-            blanks += await self._batch(table, None, _BLANKS, relation, first)
-        for first in range(0, await self._size(index) or 1, _BATCH) if index else ():
-            if lost := await self._batch(
+        size, blanks = await self._size(relation), list[int]()
+
+        async def read(reader: _Inspection, first: int) -> None:
+            blanks.extend(await reader._batch(table, None, _BLANKS, relation, first))
+
+        async def follow(reader: _Inspection, first: int) -> None:
+            if lost := await reader._batch(
                 table, relation, _DOUBTFUL.format(links), index, first, size, blanks
             ):
                 raise _Lost(f"page {min(lost)} of {relation} is blank or missing, but {index} leads to it")
+
+        await self._each_batch(size, read)
+        if index:
+            await self._each_batch(await self._size(index), follow)
+
+    async def _each_batch(self, pages: int, work: Callable[["_Inspection", int], Awaitable[None]]) -> None:
+        """Raises what the first batch to fail did, so that a second look finds the same."""
+        firsts, failures = iter(range(0, pages or 1, _BATCH)), dict[int, Exception]()
+
+        async def take_turns(reader: _Inspection) -> None:
+            while not failures and (first := next(firsts, None)) is not None:
+                try:
+                    await work(reader, first)
+                except Exception as error:
+                    failures[first] = error
+
+        if pages > _LARGE and not self._rest() and await self._ask("SELECT WHERE pg_is_in_recovery()"):
+            await asyncio.gather(*map(take_turns, [self, *await self._enlist()]))
+        else:  # A primary's cores are for its clients.
+            await take_turns(self)
+        if failures:
+            raise failures[min(failures)]
+
+    async def _enlist(self) -> list["_Inspection"]:
+        """One that has lain idle for long has lost its connection to its watchdog."""
+        self._helpers = [each for each in self._helpers if not each._connection.is_closed()]
+        while self._dial and len(self._helpers) < min(_MOST_HELPERS, (os.cpu_count() or 1) - 1):
+            connection = await self._dial()
+            await connection.execute(_SETTINGS)
+            self._helpers.append(_Inspection(connection, self._data, self._rest))
+        return self._helpers
 
     async def _batch(self, table: str, lost_in: str | None, sql: str, *values: object) -> list[int]:
         """Page numbers, or only those that are lost in a relation. Meanwhile the table cannot shrink."""
