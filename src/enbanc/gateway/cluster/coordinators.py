@@ -151,7 +151,7 @@ class Coordinators:
 
     def _on_commits(self, commits: list[SavedTokens]) -> None:
         self.latencies.hear(commits, time.monotonic())
-        self.bunching.on_commits(commits)
+        self.bunching.on_commits(self._hub.read_here(commits))
 
     def _on_status(self) -> None:
         self._changed.set()

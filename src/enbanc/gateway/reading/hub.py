@@ -107,6 +107,11 @@ class Hub:
             if not tail.readers:
                 del self._tails[session]
 
+    def read_here(self, commits: list[SavedTokens]) -> list[SavedTokens]:
+        """Every gateway hears every commit, and most are for the others' readers."""
+        tails = self._tails
+        return [commit for commit in commits if commit.session in tails]
+
     def on_commits(self, commits: list[SavedTokens]) -> None:
         for commit in commits:
             if tail := self._tails.get(commit.session):
