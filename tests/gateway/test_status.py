@@ -1,6 +1,7 @@
 """The operator's report, from scripted statuses."""
 
 import asyncio
+import time
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -19,7 +20,7 @@ from enbanc.gateway.status.readings import Readings
 from enbanc.gateway.status.report import report
 from enbanc.gateway.status.servers import missed_nodes
 from enbanc.store.tables.queue import Open
-from enbanc.store.tables.standing import Cap, ServerId, Standings
+from enbanc.store.tables.standing import Cap, ServerId, Standings, Tenure
 from enbanc.tuning import Tuning
 from enbanc.wire.feed import Queued, ServerStatus, Spenders, Status, View
 from enbanc.wire.frames import PREAMBLE, VERSION
@@ -157,6 +158,24 @@ async def test_a_server_that_vanishes_is_missed_by_every_gateway_until_it_is_for
     await admin.call("DELETE", "/v1/admin/servers/firm-00/1")
     assert await first_firm(admin) == ("serving", ["serving"])
     await admin.call("DELETE", "/v1/admin/servers/firm-00/1", 404)
+
+
+async def test_a_server_that_comes_or_goes_is_no_problem_but_one_that_stays_silent_is(rig: Rig, monkeypatch):
+    standings, newcomer = Standings(rig.store), ServerId("firm-00", 1)
+    rig.puppet.servers = [server(firm) for firm in rig.puppet.roster.firms]
+    rig.puppet.report([])
+    await standings.swap(newcomer, Tenure(), Tenure(seated=(7,), came_at=time.time()))
+    await standings.note_cap(newcomer, Cap(128, True, frozenset()))
+
+    async def is_missed() -> bool:
+        return "firm-00/1" in str((await rig.admin.get("/v1/admin/status"))["problems"])
+
+    monkeypatch.setattr("enbanc.gateway.status.servers._SETTLING_S", 600)
+    assert not await is_missed()
+    monkeypatch.setattr("enbanc.gateway.status.servers._SETTLING_S", 0)
+    await until(is_missed)
+    await standings.note_leaving(newcomer, 7)
+    assert not await is_missed()
 
 
 def test_no_coordinator_is_a_problem() -> None:

@@ -16,7 +16,7 @@ from enbanc.wire.feed import View
 
 async def assess(gateway: Gateway, views: Sequence[View], intervals: Sequence[Interval] = ()) -> Report:
     feeds, statuses = gateway.coordinators.feeds, [view.status for view in views]
-    roster, expected, ((unheard, missed), expiries), damage, is_restored = await asyncio.gather(
+    roster, (expected, changing), ((unheard, missed), expiries), damage, is_restored = await asyncio.gather(
         gateway.store.rosters.current(),
         servers.expected(gateway.store),
         noted(gateway),
@@ -37,7 +37,9 @@ async def assess(gateway: Gateway, views: Sequence[View], intervals: Sequence[In
     found += other_versions(feeds.other_versions.recent, statuses)
     found += [Concern("store", "", sentence) for sentence in gateway.store_watch.problems()]
     gauges = Gauges.of(statuses, gateway.admission.gate)
-    return report(roster, views, expected, intervals, gauges, time.time(), feeds.silences, found, unheard)
+    return report(
+        roster, views, expected, intervals, gauges, time.time(), feeds.silences, found, unheard, changing
+    )
 
 
 async def noted(gateway: Gateway) -> tuple[tuple[set[str], list[Concern]], dict[str, float]]:

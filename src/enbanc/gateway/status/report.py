@@ -35,8 +35,9 @@ def report(
     silences: Silences,
     others: Sequence[Concern] = (),
     unheard: Collection[str] = (),
+    changing: Collection[ServerName] = (),
 ) -> Report:
-    """`unheard` has the coordinators that are expected and not there."""
+    """`unheard` has the coordinators that are missed, and `changing` the servers that are coming or going."""
     recent, statuses = merge(intervals[-_RECENT:]), [view.status for view in views]
     # The last reading may be some seconds old.
     recent.silent_s |= silences.within(max(recent.seconds, 1), time.monotonic())
@@ -71,7 +72,7 @@ def report(
         for status in statuses
     ]
     coordinators += [Coordinator(name=name, state="unheard", sessions=0) for name in unheard]
-    concerns = [*others, *_concerns(roster, statuses, firms, cells, now)]
+    concerns = [*others, *_concerns(roster, statuses, firms, cells, changing, now)]
     return Report(
         roster=roster.id if roster else None,
         problems=list(dict.fromkeys(each.sentence for each in concerns)),
@@ -176,7 +177,12 @@ def _server(number: int, links: _Links) -> Server:
 
 
 def _concerns(
-    roster: Roster | None, statuses: Sequence[Status], firms: list[Firm], cells: list[Cell], now: float
+    roster: Roster | None,
+    statuses: Sequence[Status],
+    firms: list[Firm],
+    cells: list[Cell],
+    changing: Collection[ServerName],
+    now: float,
 ) -> Iterator[Concern]:
     if roster is None:
         yield Concern("other", "", "There is no current roster, so no session can start.")
@@ -209,21 +215,23 @@ def _concerns(
         yield Concern("sessions", "", f"Some sessions are paused on account of {', '.join(sorted(blamed))}.")
     sizes = Counter(status.cell for status in statuses)
     for firm in firms:
-        yield from _ailing(firm, sizes) if firm.share is not None else ()
+        yield from _ailing(firm, sizes, changing) if firm.share is not None else ()
     expiries = [(firm.name, firm.expires_at) for firm in firms]
     yield from warnings([*expiries, *((each.coordinator, each.expires_at) for each in statuses)], now)
 
 
-def _ailing(firm: Firm, sizes: Counter[int]) -> Iterator[Concern]:
-    """A sentence for each server, unless many have the same fault."""
+def _ailing(firm: Firm, sizes: Counter[int], changing: Collection[ServerName]) -> Iterator[Concern]:
+    """A sentence for each server, unless many have the same fault. A change takes a moment, and is none."""
     alike = defaultdict[str, list[str]](list)
     for server in firm.servers:
         name, due = f"{firm.name}/{server.number}", _due(server, sizes)
-        if server.state == "refused":
+        if server.state == "refused" and server.detail:
             alike[f"is refused: {server.detail}"].append(name)
-        elif firm.state == "degraded" and server.state == "silent":
+        elif firm.state != "degraded" or (firm.name, server.number) in changing:
+            continue
+        elif server.state == "silent":
             alike[_SILENT].append(name)
-        elif firm.state == "degraded" and len(firm.servers) > 1 and server.coordinators < due:
+        elif not changing and len(firm.servers) > 1 and server.coordinators < due:
             alike[f"reaches only {server.coordinators} of {due} coordinators."].append(name)
     for fault, names in alike.items():
         numbers = ", ".join(name.rpartition("/")[2] for name in names)

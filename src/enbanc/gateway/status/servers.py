@@ -3,6 +3,7 @@
 The list is in the store, so that a lost server is still missed after every node has restarted.
 """
 
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -13,13 +14,16 @@ from enbanc.store.tables.standing import ServerId, Standings
 from enbanc.wire.feed import Status
 
 _COORDINATORS, _GATEWAYS = "served coordinators", "served gateways"
+_SETTLING_S = 10.0
+"""After a server has come or left, its links are made and the cells are redrawn within this time."""
 Servers = set[tuple[str, int]]
 """Each server's firm and number."""
 
 
-async def expected(store: Store) -> Servers:
-    """Every server that has served, unless it was stopped, replaced or forgotten."""
-    return set((await Standings(store).read()).expected())
+async def expected(store: Store) -> tuple[Servers, Servers]:
+    """Every server that has served, unless it was stopped, replaced or forgotten. Then those in transit."""
+    standing = await Standings(store).read()
+    return set(standing.expected()), set(standing.changing(time.time() - _SETTLING_S))
 
 
 async def missed_nodes(store: Store, statuses: Sequence[Status], own: str) -> tuple[set[str], list[Concern]]:

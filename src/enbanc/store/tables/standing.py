@@ -123,6 +123,14 @@ class Standing(NamedTuple):
             if tenure.presence in ("joined", "lost") or server in self.disputes
         }
 
+    def changing(self, since: float) -> set[ServerId]:
+        """Those that are leaving, or have come or left since that Unix time."""
+        return {
+            server
+            for server, tenure in self.tenures.items()
+            if tenure.presence == "leaving" or max(tenure.came_at, tenure.left_at) > since
+        }
+
 
 def _with_latest(number: int, earlier: tuple[int, ...]) -> tuple[int, ...]:
     return tuple(dict.fromkeys((number, *earlier)))[:_REMEMBERED]
