@@ -20,6 +20,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [disclosure](disclosure.md) | Follow-ups name tokens, so a cap of 128 suffices | Yes; [ties](bugs/coordinators/wrong-17-ties.md) are now proven by rank |
 | [endings](endings.md) | Every answer has a state with a way out, and a failing model ends only its session | Yes, once [the firm's other servers](bugs/coordinators/wrong-16-absent-server.md) have failed too |
 | [penalties](penalties.md) | Penalties act on the blend, and a session can stop at its clause's end | Yes |
+| [guided-output](guided-output.md) | A constraint is a stored automaton over bytes, which each firm applies itself | Yes |
 | [evaluating](evaluating.md) | The blend's loss is measured without showing any firm's | Yes |
 | [firms-scores](firms-scores.md) | A lawyer gets no number that comes from scores, and no vote among unequal weights | Yes |
 

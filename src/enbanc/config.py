@@ -137,6 +137,10 @@ class WorkerConfig(Config, frozen=True, kw_only=True):
             lt=2**31,
         ),
     ] = DEFAULT_MAX_ENTRIES
+    guided_entries: Annotated[
+        Annotated[int, Meta(ge=0, lt=2**31)] | None,
+        _help("A lower max_entries for sessions with a constraint. At 0 they are refused."),
+    ] = None
     audits: Annotated[bool, _help("Whether to answer audits: true or false.")] = True
     evaluations: Annotated[Stance, _help("Its part in evaluations: never, blended or compared.")] = "blended"
     cache_tokens: Annotated[

@@ -1,12 +1,15 @@
 """The single-machine reference: one token at a time, with no drafter, network or store."""
 
+import functools
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.constraints.compiler import automaton_for
 from enbanc.constraints.guide import Follower, Guide, Speller
+from enbanc.constraints.jobs import job_for, with_automaton
 from enbanc.decoding.allowed import Allowed, restrict
 from enbanc.decoding.arrays import ASK, I32, Batch
 from enbanc.decoding.blend import EXACT, SPAN, decide, new_blend
@@ -23,6 +26,7 @@ from enbanc.domain.text import TextStream, ThoughtStream
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.models.base import Model
 
+_automaton_for = functools.lru_cache(maxsize=64)(automaton_for)
 _handles = itertools.count()
 _Choose = Callable[[I32, Penalty], int]
 
@@ -125,10 +129,18 @@ def tokens(
             model.forget(handle)
 
 
+def compiled(tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings) -> Settings:
+    """With the automaton of its constraint, if that lacks one. Raises ValueError."""
+    if not settings.constraint or settings.constraint.automaton:
+        return settings
+    return with_automaton(settings, _automaton_for(job_for(tokenizer, prompt, settings)))
+
+
 def generate(
     models: Sequence[Model], roster: Roster, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings
 ) -> Generated:
     """What a session with this prompt and these settings writes."""
+    settings = compiled(tokenizer, prompt, settings)
     stream = TextStream(tokenizer, prompt, settings)
     output, text = [], ""
     for token in tokens(models, roster, prompt, settings, tokenizer.pieces):

@@ -199,7 +199,7 @@ async def test_what_cannot_be_honoured_is_refused_by_name(rig: Rig) -> None:
         "top_k": 5,
         "store": False,
     }
-    anywhere |= {"tools": [{"type": "function"}], "response_format": {"type": "json_object"}, "seed": -2}
+    anywhere |= {"tools": [{"type": "function"}], "response_format": {"type": "xml"}, "seed": -2}
     anywhere |= {"stream_options": {"other": 1}, "max_tokens": 10**6, "stream": "yes"}
     image = [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]
     cases = [
@@ -285,7 +285,7 @@ SOMETHING = {
     "reasoning_effort": "low",
     "include": ["message.output_text.logprobs"],
     "reasoning": {"effort": "high"},
-    "text": {"format": {"type": "json_object"}},
+    "text": {"verbosity": "low"},
     "prompt_logprobs": 0,
     "continue_final_message": True,
     "web_search_options": {},

@@ -15,7 +15,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TimeRemainingColumn
 from typer import Argument, Option
 
-from enbanc.cli import remote
+from enbanc.cli import guiding, remote
 from enbanc.cli.prompt_files import NamedPrompt, Split, read_prompts
 from enbanc.cli.sheets import inert
 from enbanc.client import ApiError, Client, ClientError, Unreachable
@@ -63,6 +63,10 @@ def batch(
     stop_at_clause_end: Annotated[
         bool, Option("--stop-at-clause-end", help="End at a blank line after a full sentence.")
     ] = False,
+    schema: guiding.Schema = None,
+    regex: guiding.Regex = None,
+    choices: guiding.Choices = None,
+    bad_words: guiding.BadWords = None,
     thinking: Annotated[bool, Option(help="Let models that think first do so.")] = True,
     matter: Annotated[str | None, Option(help="A label for the prompts that have none.")] = None,
     mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
@@ -76,9 +80,16 @@ def batch(
     """Run a file of prompts as bulk work, and save the results. After Ctrl-C the same command resumes."""
     if output.suffix.lower() not in (".csv", ".jsonl"):
         raise typer.BadParameter("--output must end in .csv or .jsonl")
-    settings = {"max_tokens": max_tokens, "seed": seed, "temperature": temperature, "matter": matter}
+    settings: dict[str, object] = {
+        "max_tokens": max_tokens,
+        "seed": seed,
+        "temperature": temperature,
+        "matter": matter,
+    }
     settings |= {"stop_at_clause_end": stop_at_clause_end or None, "mask": mask or None}
     settings |= {"reasoning_effort": None if thinking else "none"}
+    outputs = guiding.structured_outputs(schema, regex, choices)
+    settings |= {"structured_outputs": outputs, "bad_words": bad_words or None}
     given = {name: value for name, value in settings.items() if value is not None}
     bookmark = output.with_name(f"{output.name}.batch")
     if file.suffix.lower() != ".jsonl":

@@ -16,7 +16,7 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from enbanc.cli import remote
+from enbanc.cli import guiding, remote
 from enbanc.cli.prompt_files import FORMATTED, as_seen
 from enbanc.client import (
     ApiError,
@@ -90,6 +90,10 @@ def generate(
         bool, Option("--stop-at-clause-end", help="End at a blank line after a full sentence.")
     ] = False,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Write on past the end of a text.")] = False,
+    schema: guiding.Schema = None,
+    regex: guiding.Regex = None,
+    choices: guiding.Choices = None,
+    bad_words: guiding.BadWords = None,
     thinking: Annotated[bool, Option(help="Let models that think first do so.")] = True,
     matter: Annotated[str | None, Option(help="A label for your history.")] = None,
     mask: Annotated[bool, Option("--mask", help="Hide names, addresses and amounts from firms.")] = False,
@@ -141,6 +145,8 @@ def generate(
             stop=stop,
             stop_at_clause_end=stop_at_clause_end or None,
             ignore_eos=ignore_eos,
+            structured_outputs=guiding.structured_outputs(schema, regex, choices),
+            bad_words=bad_words or None,
             reasoning_effort=None if thinking else "none",
             matter=matter,
             mask=mask or None,

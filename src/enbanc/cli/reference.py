@@ -16,7 +16,9 @@ import msgspec
 import typer
 
 from enbanc import reference
-from enbanc.domain.request import parse_request, resolve
+from enbanc.constraints.automaton import unpack
+from enbanc.constraints.jobs import with_automaton
+from enbanc.domain.request import SessionRequest, convert, parse_object, resolve
 from enbanc.domain.roster import Roster
 from enbanc.domain.settings import Settings
 from enbanc.domain.tokenizer import Tokenizer
@@ -72,13 +74,17 @@ def main(
         if not line.strip():
             continue
         try:
-            request = parse_request(line)
+            fields = parse_object(line)
+            automaton, request = fields.pop("automaton", ""), convert(fields, SessionRequest)
             if request.mask:
                 raise ValueError("in place of mask, give the text that the session's masking reports")
             if request.seed is None and request.temperature != 0:
                 raise ValueError("seed is required: use the one that the session reports")
             roster, models, tokenizer = panel(request.roster or "current")
             prompt, settings = resolve(request, roster, tokenizer.encode, chat=tokenizer)
+            if automaton:
+                settings = _with_stored(settings, automaton)
+            settings = reference.compiled(tokenizer, prompt, settings)
         except ValueError as error:
             fault = ConfigError(f"{requests.name}, line {number}: {error}")
             break
@@ -88,6 +94,14 @@ def main(
         print(json.dumps({"tokens": result.tokens, "text": result.text, **thought}), flush=True)
     if fault:
         raise fault
+
+
+def _with_stored(settings: Settings, automaton: object) -> Settings:
+    """A session's own automaton has its placeholders, and gives its text whatever this release compiles."""
+    if not settings.constraint:
+        raise ValueError("automaton needs the structured_outputs or bad_words that the session reports")
+    unpack(packed := msgspec.convert(automaton, bytes))
+    return with_automaton(settings, packed)
 
 
 def _results(jobs: list[_Job]) -> Iterator[reference.Generated]:

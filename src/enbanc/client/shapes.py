@@ -1,7 +1,7 @@
 """What the native routes take and give. Fields that a newer gateway adds are ignored."""
 
 from collections.abc import Mapping, Sequence
-from typing import TypedDict
+from typing import Any, TypedDict
 
 import msgspec
 
@@ -29,6 +29,9 @@ class Options(TypedDict, total=False):
     stop: str | Sequence[str] | None
     stop_at_clause_end: bool | None
     ignore_eos: bool | None
+    response_format: Mapping[str, Any] | None
+    structured_outputs: Mapping[str, Any] | None
+    bad_words: Sequence[str] | None
     date: str | None
     chat_template_kwargs: Mapping[str, bool | int | str] | None
     reasoning_effort: str | None
@@ -85,6 +88,9 @@ class Session(_Overview, frozen=True, kw_only=True):
     messages: list[Turn]
     masking: Masking | None = None
     prompt_token_ids: list[int]
+    structured_outputs: dict[str, Any] | None = None
+    bad_words: list[str] = []
+    automaton: bytes | None = None
     tokens: list[int]
     text: str
     thought: str = ""

@@ -1,6 +1,60 @@
 """What a request can ask of the form of its text, and what a session keeps of that."""
 
+import json
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal
+
 import msgspec
+from msgspec import Meta
+
+from enbanc.domain.masks import Mask
+from enbanc.domain.thought import Thought
+
+MAX_CHARACTERS = 250_000
+"""Of a schema, a regular expression, or all the choices together."""
+MAX_BAD_WORDS = 500
+
+BadWords = Annotated[
+    tuple[Annotated[str, Meta(max_length=100, pattern=r"\S")], ...], Meta(max_length=MAX_BAD_WORDS)
+]
+
+_DATA = {"const", "enum", "pattern", "required", "dependentRequired"}
+_BY_KEY = {"properties", "patternProperties", "dependencies", "dependentSchemas"}
+
+
+class NamedSchema(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Only `schema` counts. It is always enforced, whatever `strict` says, and is no part of the prompt."""
+
+    schema: dict[str, Any]
+    name: str | None = None
+    description: str | None = None
+    strict: bool | None = None
+
+
+class ResponseFormat(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """As OpenAI spells it."""
+
+    type: Literal["text", "json_object", "json_schema"]
+    json_schema: NamedSchema | None = None
+
+    def __post_init__(self) -> None:
+        if (self.type == "json_schema") != (self.json_schema is not None):
+            raise ValueError('json_schema goes with the type "json_schema", which needs it')
+
+
+class StructuredOutputs(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """As vLLM spells it. The whole text fits a JSON schema or a regular expression, or is one of some."""
+
+    json: dict[str, Any] | str | None = None
+    regex: str | None = None
+    choice: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    json_object: bool | None = None
+
+
+class ConstraintError(ValueError):
+    def __init__(self, message: str, field: str) -> None:
+        super().__init__(message)
+        self.field = field
 
 
 class Constraint(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -13,3 +67,88 @@ class Constraint(msgspec.Struct, frozen=True, omit_defaults=True):
     bad_words: tuple[str, ...] = ()
     automaton: bytes = b""
     """What those were compiled to. It alone defines the text, and it alone reaches the firms."""
+
+    @staticmethod
+    def of(
+        form: ResponseFormat | None, outputs: StructuredOutputs | None, bad_words: tuple[str, ...]
+    ) -> "Constraint | None":
+        """It has yet to be compiled. Raises ConstraintError."""
+        field, outputs = field_of(form, outputs), outputs or StructuredOutputs()
+        schemas = [outputs.json] * (outputs.json is not None) + [{"type": "object"}] * bool(
+            outputs.json_object
+        )
+        if form and form.type != "text":
+            schemas.append(form.json_schema.schema if form.json_schema else {"type": "object"})
+        if len(schemas) + (outputs.regex is not None) + bool(outputs.choice) > 1:
+            message = "give only one of response_format and the json, regex and choice of structured_outputs"
+            raise ConstraintError(message, "structured_outputs")
+        try:
+            schema = "".join(
+                _as_json(json.loads(each) if isinstance(each, str) else each) for each in schemas
+            )
+        except (ValueError, RecursionError):
+            raise ConstraintError(f"{field}: the schema is not valid JSON", field) from None
+        choice, words = outputs.choice or (), tuple(dict.fromkeys(map(str.strip, bad_words)))
+        if len(schema) + len(outputs.regex or "") + sum(map(len, choice)) + len(choice) > MAX_CHARACTERS:
+            raise ConstraintError(f"{field} can have at most {MAX_CHARACTERS:,} characters", field)
+        constraint = Constraint(schema, outputs.regex, choice, words)
+        return constraint if words or constraint.has_form else None
+
+    @property
+    def has_form(self) -> bool:
+        """Whether a text that is cut short may not fit."""
+        return bool(self.schema or self.choice) or self.regex is not None
+
+    def as_asked(self) -> StructuredOutputs | None:
+        schema = json.loads(self.schema) if self.schema else None
+        return StructuredOutputs(schema, self.regex, self.choice or None) if self.has_form else None
+
+    def literals(self) -> list[str]:
+        """All its words that the automaton may spell, which a schema's descriptions are not."""
+        own = _literals(json.loads(self.schema)) if self.schema else filter(None, [self.regex])
+        return list(dict.fromkeys([*own, *self.choice, *self.bad_words]))
+
+
+def field_of(form: ResponseFormat | None, outputs: StructuredOutputs | None) -> str:
+    """The field to name if the constraint is refused."""
+    if form and form.type != "text":
+        return "response_format"
+    return "bad_words" if outputs in (None, StructuredOutputs()) else "structured_outputs"
+
+
+def _as_json(schema: object) -> str:
+    if not isinstance(schema, dict):
+        raise ValueError
+    return json.dumps(schema, ensure_ascii=False, allow_nan=False).encode().decode()
+
+
+def _literals(schema: object) -> Iterator[str]:
+    """In order. Each part is a schema, an object of schemas by key, or data."""
+    waiting = [(schema, "schema")]
+    while waiting:
+        part, kind = waiting.pop()
+        if isinstance(part, str) and kind != "schema":
+            yield part
+        elif isinstance(part, list):
+            waiting += [(each, kind) for each in reversed(part)]
+        for name, each in reversed(part.items()) if isinstance(part, dict) else ():
+            if kind == "schema":
+                is_named = name in _BY_KEY or name in ("$defs", "definitions")
+                waiting.append((each, "data" if name in _DATA else name if is_named else "schema"))
+            else:
+                waiting.append((each, "data" if kind == "data" or isinstance(each, list) else "schema"))
+                waiting += [(name, "data")] * (kind == "data" or kind in _BY_KEY)
+
+
+class Job(msgspec.Struct, frozen=True):
+    """All that an automaton is compiled from. The constraint is on the text, and it on the output's bytes."""
+
+    constraint: Constraint
+    alphabet: bytes = bytes(range(256))
+    """The bytes that are a token by themselves. With only these, no text can come to a dead end."""
+    drops_space: bool = False
+    """Whether the output's first space is no part of the text."""
+    thought: Thought | None = None
+    masks: tuple[Mask, ...] = ()
+    sent: tuple[str, ...] = ()
+    """If there are masks, the constraint's literals with those placeholders."""

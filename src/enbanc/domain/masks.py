@@ -118,6 +118,7 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
 
     `unmatched` has the terms that this request asked to hide, and that hid nothing. `possible_verbs` has the
     words that were hidden with the name after them, and may be no part of it. Each can be released alone.
+    `literals` are the words of its constraint, as the firms get them.
     """
 
     prompt: str
@@ -127,6 +128,7 @@ class Masking(msgspec.Struct, frozen=True, dict=True, weakref=True):
     unmatched: tuple[str, ...] = ()
     rule: Literal[1, 2, 3] = 1
     possible_verbs: tuple[str, ...] = ()
+    literals: tuple[str, ...] = ()
 
     def reveal(self, text: str, before: str = "", after: str = "") -> str:
         """`text`, between `before` and `after`. A placeholder that the models made up stays as it is."""

@@ -14,6 +14,7 @@ from typing import Annotated, ClassVar, Literal, TypeVar
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.constraints import BadWords, Constraint, ConstraintError, ResponseFormat, StructuredOutputs
 from enbanc.domain.conversation import Plan
 from enbanc.domain.layouts import is_revision
 from enbanc.domain.masks import AskedTerms, Mask
@@ -22,6 +23,7 @@ from enbanc.domain.roster import Roster, Vocabulary
 from enbanc.domain.session import PREFILL
 from enbanc.domain.settings import CHAT_RULE, SEAM_RULE, Reconstruction, Settings
 from enbanc.domain.switches import SwitchError, turns_thinking_off
+from enbanc.domain.text import ends_within_a_character
 from enbanc.domain.tokenizer import Split, Tokenizer
 from enbanc.domain.turn import Effort, TemplateKwargs, Turn, today
 
@@ -88,6 +90,10 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     stop: Stop | Annotated[tuple[Stop, ...], Meta(max_length=MAX_STOPS)] = ()
     stop_at_clause_end: bool = False
     ignore_eos: bool = False
+    response_format: ResponseFormat | None = None
+    structured_outputs: StructuredOutputs | None = None
+    bad_words: BadWords = ()
+    """Words that the text must not have, however they are split into tokens."""
     date: datetime.date | None = None
     """For a chat template that states the date. None is today."""
     chat_template_kwargs: TemplateKwargs = msgspec.field(default_factory=dict)
@@ -231,7 +237,8 @@ def resolve_tidied(
     field = "messages" if request.messages else "prompt"
     plan = Plan((), _template_variables(request))
     space_in_prompt = for_models(request.open_text) != request.open_text
-    rule = _rule(request, space_in_prompt=space_in_prompt)
+    constraint = _constraint(request)
+    rule = _rule(request, space_in_prompt=space_in_prompt, guided=constraint is not None)
     try:
         if request.messages:
             prompt, plan = _message_tokens(request, plan.variables, rule, chat, split)
@@ -243,6 +250,8 @@ def resolve_tidied(
         raise RequestError(str(error), field) from None
     if not prompt:
         raise RequestError(f"{field} has no tokens", field)
+    if constraint and chat and isinstance(request.prompt, list) and ends_within_a_character(chat, prompt):
+        raise RequestError("prompt ends within a character, so no text could fit a constraint", "prompt")
     longest, advisable = prompt_limits(request, roster, limits)
     if len(prompt) > longest:
         message = f"prompt has {len(prompt):,} tokens; the limit is {longest:,}"
@@ -272,6 +281,7 @@ def resolve_tidied(
         rule=rule,
         space_in_prompt=space_in_prompt,
         thought=plan.thought and msgspec.structs.replace(plan.thought, shown=request.include_reasoning),
+        constraint=constraint,
     )
 
 
@@ -320,6 +330,8 @@ def _explain(problem: str) -> RequestError:
             detail = "must not be empty"
         elif name == "chat_template_kwargs":
             detail = 'expected up to 16 variables, each true, false, a whole number or a level such as "low"'
+        elif name == "bad_words" and "regex" in detail:
+            detail = "must not be blank"
         elif name == "reconstruction":
             detail = f"expected one of {', '.join(Reconstruction)}"
         return RequestError(f"{place['path']}: {detail[:1].lower()}{detail[1:]}", name)
@@ -395,10 +407,22 @@ def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Enco
     return opening + body
 
 
-def _rule(request: SessionRequest, *, space_in_prompt: bool) -> int:
+def _constraint(request: SessionRequest) -> Constraint | None:
+    try:
+        constraint = Constraint.of(request.response_format, request.structured_outputs, request.bad_words)
+    except ConstraintError as error:
+        raise RequestError(str(error), error.field) from None
+    for name in ("stop", "stop_at_clause_end") if constraint and constraint.has_form else ():
+        if getattr(request, name):
+            message = f"{name} could end the text before it has the form that you asked for; leave it out"
+            raise RequestError(message, name, "unsupported_parameter")
+    return constraint
+
+
+def _rule(request: SessionRequest, *, space_in_prompt: bool, guided: bool) -> int:
     fitting = [2 if request.frequency_penalty or request.presence_penalty else 1]
     fitting += [SEAM_RULE] * space_in_prompt + [CHAT_RULE] * bool(request.messages)
-    if request.messages and (request.reasoning_effort or not request.include_reasoning):
+    if guided or (request.messages and (request.reasoning_effort or not request.include_reasoning)):
         fitting = [CHAT_RULE]
     if request.rule not in (None, *fitting):
         raise RequestError(f"rule can only be {' or '.join(map(str, fitting))} for this request", "rule")

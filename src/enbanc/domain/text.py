@@ -36,6 +36,17 @@ def drops_space(tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings)
     return opens_text or settings.space_in_prompt
 
 
+def _decoder_after(tokenizer: Tokenizer, prompt: Sequence[int]) -> codecs.IncrementalDecoder:
+    """A prompt given as tokens may end inside a character, which the output then finishes."""
+    decoder = _Decoder(INVALID_BYTES)
+    decoder.decode(b"".join([tokenizer.pieces[token] for token in prompt[-_LONGEST_UNFINISHED:]]))
+    return decoder
+
+
+def ends_within_a_character(tokenizer: Tokenizer, prompt: Sequence[int]) -> bool:
+    return bool(_decoder_after(tokenizer, prompt).getstate()[0])
+
+
 class TextStream:
     """Follows one session's output tokens.
 
@@ -54,7 +65,7 @@ class TextStream:
         """None once the clause has begun."""
         self.gives_thought = False
         """For `ThoughtStream`: it then releases the thought instead, and ends with that."""
-        self._pieces = pieces = tokenizer.pieces
+        self._pieces = tokenizer.pieces
         self._ends = () if settings.ignore_eos else tokenizer.vocabulary.ends
         self._max_tokens = settings.max_tokens
         self._stops = [stop for stop in settings.stop if stop]
@@ -64,9 +75,7 @@ class TextStream:
         self._recent = tokenizer.decode(prompt[-LAST_TOKENS:]) if self._ends_with_clause else ""
         """The text just before `_doubtful`, if the clause's end is looked for."""
         self._drop_space = drops_space(tokenizer, prompt, settings)
-        # A prompt given as tokens may end inside a character, which the output then finishes.
-        self._decoder = _Decoder(INVALID_BYTES)
-        self._decoder.decode(b"".join([pieces[token] for token in prompt[-_LONGEST_UNFINISHED:]]))
+        self._decoder = _decoder_after(tokenizer, prompt)
 
     @property
     def held(self) -> str:

@@ -2,12 +2,14 @@
 
 import numpy as np
 
+from enbanc.decoding.allowed import UNGUIDED, Allowed, TokenSet
 from enbanc.decoding.arrays import Batch, Lists
+from enbanc.decoding.blend import EXACT, RENORMALIZE, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.models.bans import with_bans
-from enbanc.models.base import Model
+from enbanc.models.base import Model, score_within
 
-_PASSES = 24
+_PASSES, _GUIDED_PASSES = 24, 8
 _SETTINGS = {
     "k": (1, 2, 32, 32, 257, 4096),
     "top_p": (UNIT, UNIT, UNIT * 9 // 10, UNIT // 4),
@@ -19,11 +21,11 @@ _SETTINGS = {
 
 
 def require_rule(model: Model, batch: Batch) -> None:
-    """Raise ValueError unless these positions get the right lists under many settings, and other bans."""
+    """Raise ValueError unless they get the right lists under many settings, bans and constraints."""
     random, size = np.random.default_rng(0), model.vocabulary.size
     likeliest = {int(np.argmax(row)) for row in model.rows(batch)}
     bans = [model.vocabulary.banned, tuple(sorted({*model.vocabulary.banned[1:], *likeliest}))]
-    for number in range(_PASSES):
+    for number in range(_PASSES + _GUIDED_PASSES):
         asks, banned = batch.asks.copy(), bans[number % 2]
         for name, values in _SETTINGS.items():
             asks[name] = random.choice(values, len(asks))
@@ -32,16 +34,24 @@ def require_rule(model: Model, batch: Batch) -> None:
             random.integers(-1 << 63, 1 << 63, size=len(asks)),
         )
         asks["prompt"] = asks["trunk_size"] // 2
+        allowed = _allowed(random, size, banned) if number >= _PASSES else UNGUIDED
+        asks["allowed"] = random.integers(len(allowed.rules), size=len(asks))
         varied = Batch(batch.tokens, asks)
-        own, right = (
-            with_bans(model, banned).score(varied),
-            Model.select(model, varied, np.array(banned, np.int32)),
-        )
+        own = score_within(with_bans(model, banned), varied, allowed)
+        right = Model.select_allowed(model, varied, np.array(banned, np.int32), allowed)
         for at, ask in enumerate(asks):
             if wrong := _difference(own, right, at):
                 settings = ", ".join(f"{name} {ask[name]}" for name in _SETTINGS)
                 whose = "a roster's" if number % 2 else "its own"
-                raise ValueError(f"a list has the wrong {wrong} under {whose} bans, with {settings}")
+                whose += " bans and a constraint" if ask["allowed"] else " bans"
+                raise ValueError(f"a list has the wrong {wrong} under {whose}, with {settings}")
+
+
+def _allowed(random: np.random.Generator, size: int, banned: tuple[int, ...]) -> Allowed:
+    """From one token to nearly all, under each reconstruction."""
+    tokens = random.permutation(np.setdiff1d(np.arange(size, dtype=np.int32), banned))
+    sets = [TokenSet(tokens[:count], size) for count in (1, 3, size // 10 + 1, size * 9 // 10)]
+    return Allowed.of([(each, mode, 2) for each in sets for mode in (EXACT, EXACT, RENORMALIZE, UNIFORM)])
 
 
 def _difference(own: Lists, right: Lists, at: int) -> str:

@@ -126,7 +126,11 @@ class Worker:
         self._listed = listed or (lambda: config.models)
         self.caches = Caches(Bounds(config.cache_tokens, config.cache_mib << 20), holdings.pool)
         self.scorer = Scorer(
-            max_entries=config.max_entries, audits=config.audits, caches=self.caches, probed=True
+            max_entries=config.max_entries,
+            audits=config.audits,
+            guided_entries=config.guided_entries,
+            caches=self.caches,
+            probed=True,
         )
         self.feed_ids = itertools.count()
         self.routes: dict[int, tuple[Uplink, int, str]] = {}

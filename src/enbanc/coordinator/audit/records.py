@@ -133,6 +133,13 @@ def _check_prompt(session: Session, roster: Roster, tokenizer: Tokenizer) -> lis
     if session.masking:
         unknown = _check_prompt(_as_sent(session, session.masking), roster, tokenizer)
         return [*unknown, "which words the placeholders stood for, since the firms never had them"]
+    if (used := session.settings).constraint:
+        bare = msgspec.structs.replace(session, settings=msgspec.structs.replace(used, constraint=None))
+        unknown = _check_prompt(bare, roster, tokenizer)
+        return [
+            *unknown,
+            "whether its automaton was compiled from what it shows as asked, since compilers change",
+        ]
     shown, space = session.prompt_text, " " * session.settings.space_in_prompt
     spelled = tokenizer.decode(session.prompt) + space == shown
     if not (

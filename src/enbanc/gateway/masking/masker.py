@@ -1,6 +1,8 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
+import itertools
+import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -31,6 +33,8 @@ _FORGOTTEN = ("Amount", OWN)
 """The kinds that a matter need not remember: an amount shows itself, and her own terms are choices."""
 MOST_NAMES = 10_000
 """That a matter remembers. Their short forms do not count."""
+_KEY = re.compile("[a-z_]*")
+"""Such a literal shows no name by itself. One that is known from elsewhere is still hidden in it."""
 _OPENING = 2000
 """The characters by which the cache knows a prompt. A shorter one is not worth keeping."""
 
@@ -152,7 +156,7 @@ class Masker:
 
             def shown() -> set[str]:
                 terms = Terms(context.choices().hidden())
-                return hide(_texts(new), {}, terms, Source(), ordinary, (), effort).matched
+                return hide(_texts(new) + _literals(new), {}, terms, Source(), ordinary, (), effort).matched
 
             try:
                 if await asyncio.to_thread(shown):
@@ -173,6 +177,7 @@ class Masker:
         public = shared_lines(texts[at], await self._store.precedents.starting_like(texts[at]))
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
+        others += itertools.filterfalse(_KEY.fullmatch, _literals(new))
         progress.searched, progress.length = public, len(first) + sum(map(len, others))
         found = await self.detector.terms(new.user, first, public, progress.add)
         for part in others:
@@ -205,7 +210,9 @@ class Masker:
             terms = Terms(choices.hidden(), choices.terms(sources.chosen).release)
             kinds = forms.added_to(detected[0].items(), known.items())
             source = Source(sources.masks, forms.added_to((), sources.found.items()), sources.sent)
-            hidden = hide(texts, kinds, terms, source, ordinary, detected[1], effort, searched)
+            hidden = hide(
+                texts + _literals(new), kinds, terms, source, ordinary, detected[1], effort, searched
+            )
             # Beyond its matter's, it takes the choices that its sources had, and the Hides that its text has.
             terms, found = choices.terms(sources.chosen | set(map(term_key, hidden.matched))), {}
             if is_matter(context.own):
@@ -231,9 +238,8 @@ class Masker:
             error.masks = hidden.masks
             raise
         unmatched = tuple(term for term in context.asked.hide if term.strip() not in hidden.matched)
-        masking = Masking(
-            sent.prompt_text, sent.messages, hidden.masks, terms, unmatched, RULE, hidden.possible_verbs
-        )
+        rest = unmatched, RULE, hidden.possible_verbs, tuple(hidden.texts[len(texts) :])
+        masking = Masking(sent.prompt_text, sent.messages, hidden.masks, terms, *rest)
         # What this text does not repeat, a continuation of it may.
         shown = {mask.text for mask in hidden.masks}
         absent = tuple(each for each in sources.found.items() if each[0] not in shown)
@@ -270,3 +276,8 @@ def _to_remember(
 
 def _texts(new: NewSession) -> list[str]:
     return [message.content for message in new.messages] or [new.prompt_text]
+
+
+def _literals(new: NewSession) -> list[str]:
+    """They are masked after the prompt, so they change none of its placeholders."""
+    return new.settings.constraint.literals() if new.settings.constraint else []

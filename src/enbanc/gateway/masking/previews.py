@@ -10,7 +10,7 @@ from enbanc.gateway.http.replies import ApiError
 
 
 class Preview(Masking, frozen=True, kw_only=True):
-    """A masking, and as `preview` a digest of the tokens that the firms would get.
+    """A masking, and as `preview` a digest of the tokens and constraint that the firms would get.
 
     `version` is that of the user's choices. A release that she chooses on seeing this gives it as `seen`.
     """
@@ -41,4 +41,5 @@ def require(preview: str | None, new: NewSession) -> None:
 
 
 def _digest(new: NewSession) -> str:
-    return hashlib.sha256(msgspec.msgpack.encode(new.prompt)).hexdigest()
+    automaton = new.settings.constraint.automaton if new.settings.constraint else b""
+    return hashlib.sha256(msgspec.msgpack.encode(new.prompt) + automaton).hexdigest()

@@ -1,5 +1,6 @@
 """A session's text as its user reads it."""
 
+import json
 from collections.abc import Sequence
 from weakref import WeakValueDictionary
 
@@ -61,11 +62,22 @@ class RevealedStream(TextStream):
         self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings, masking: Masking
     ) -> None:
         super().__init__(tokenizer, prompt, settings)
-        self._masking = _shared(masking)
-        self._before = masking.prompt[-CONTEXT:]
+        self._for_thought = self._for_text = _shared(masking)
+        if settings.constraint and settings.constraint.schema:  # A placeholder can stand only in a string.
+            masks = (
+                replace(mask, text=json.dumps(mask.text, ensure_ascii=False)[1:-1]) for mask in masking.masks
+            )
+            self._for_text = _shared(replace(masking, masks=tuple(masks)))
+        self._before = (
+            "" if settings.constraint and settings.constraint.has_form else masking.prompt[-CONTEXT:]
+        )
         self._own_labels = "\n".join(masking.own_labels())
         self._said = self._unclosed = ""
         self._stops_in_numbers = any(stop[:1].isdigit() for stop in settings.stop)
+
+    @property
+    def _masking(self) -> Masking:
+        return self._for_thought if self.gives_thought else self._for_text
 
     @property
     def held(self) -> str:

@@ -105,6 +105,9 @@ def _shows(terms: set[str], ordinary: Ordinary, session: Session) -> bool:
         return False
     texts = [turn.content for turn in session.messages] or [session.prompt_text]
     sent = [turn.content for turn in masking.messages] or [masking.prompt]
+    if constraint := session.settings.constraint:
+        texts += (literals := constraint.literals())
+        sent += masking.literals if session.masking else literals
     chosen = Terms((*masking.terms.hide, *unheeded), masking.terms.release)
     try:
         again = hide(texts, {}, chosen, Source(masking.masks, {}, sent), ordinary)

@@ -13,7 +13,6 @@ from enbanc.domain.request import RequestError
 Neutral: TypeAlias = "tuple[object, ...] | type | Mapping[str, Neutral]"
 """The values themselves, or a type of which any value will do, or the same for each field of an object."""
 
-_PLAIN_TEXT: Neutral = {"type": ("text",)}
 _OPENAI: dict[str, Neutral] = {
     **dict.fromkeys(["context_management", "functions", "tools"], ([],)),
     **dict.fromkeys(["best_of", "n"], (1,)),
@@ -27,10 +26,9 @@ _OPENAI: dict[str, Neutral] = {
     "prompt_cache_options": {"mode": ("implicit",)},
     "prompt_cache_retention": ("in_memory", "in-memory"),
     "reasoning": {"summary": ("auto",)},  # The thought comes whole. Its `effort` is `reasoning_effort`.
-    "response_format": _PLAIN_TEXT,
     "store": (True,),
     "suffix": ("",),
-    "text": {"format": _PLAIN_TEXT, "verbosity": ("medium",)},
+    "text": {"verbosity": ("medium",)},  # Its `format` is `response_format`.
     "top_logprobs": (0,),
     "truncation": ("disabled",),
     "verbosity": ("medium",),
@@ -40,9 +38,9 @@ _VLLM_SWITCHES = """
     return_token_ids return_token_offsets return_tokens_as_token_ids return_weight_versions use_beam_search
     watermarking
 """
-_VLLM_LISTS = "bad_words documents logits_processors logprob_token_ids previous_input_messages stop_token_ids"
+_VLLM_LISTS = "documents logits_processors logprob_token_ids previous_input_messages stop_token_ids"
 _VLLM_OBJECTS = """
-    ec_transfer_params kv_transfer_params media_io_kwargs mm_processor_kwargs structured_outputs vllm_xargs
+    ec_transfer_params kv_transfer_params media_io_kwargs mm_processor_kwargs vllm_xargs
 """
 _VLLM: dict[str, Neutral] = {
     **dict.fromkeys(_VLLM_SWITCHES.split(), (False,)),

@@ -92,6 +92,7 @@ def explained(fields: Fields, prompt: str = "prompt", max_tokens: str = "max_tok
     names = {name: prompt for name in ("prompt", "messages") if name not in fields}
     names |= {"max_tokens": max_tokens} if max_tokens in fields else {}
     names |= {} if "reasoning_effort" in fields else {"reasoning_effort": "reasoning"}
+    names |= {} if "response_format" in fields else {"response_format": "text"}
     try:
         yield
     except RequestError as error:
@@ -115,7 +116,7 @@ def require_model(name: str) -> None:
 
 
 def _parse(fields: Fields, kind: type[_Request]) -> _Request:
-    fields = without_neutral(_with_effort(fields), kind.__struct_fields__)
+    fields = without_neutral(_with_format(_with_effort(fields)), kind.__struct_fields__)
     if fields.get("stop") == "":
         del fields["stop"]
     if fields.get("seed") == -1:  # llama.cpp's clients ask for a random seed in this way.
@@ -140,6 +141,18 @@ def _with_effort(fields: Fields) -> Fields:
             "reasoning_effort is given under two names, with different values", "reasoning_effort"
         )
     return fields | {"reasoning": reasoning | {"effort": None}, "reasoning_effort": effort}
+
+
+def _with_format(fields: Fields) -> Fields:
+    """The Responses API spells `response_format` as `text.format`, with a schema's fields beside its type."""
+    text = fields.get("text")
+    if not isinstance(text, dict) or not isinstance(form := text.get("format"), dict):
+        return fields
+    named = {name: value for name, value in form.items() if name != "type"}
+    form = {"type": form.get("type")} | ({"json_schema": named} if named else {})
+    if fields.get("response_format", form) != form:
+        raise RequestError("response_format is given under two names, with different values", "text")
+    return fields | {"text": text | {"format": None}, "response_format": form}
 
 
 def _as_item(item: object) -> object:

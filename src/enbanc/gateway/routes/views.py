@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from enbanc.domain.constraints import Constraint, StructuredOutputs
 from enbanc.domain.events import Queued, Reading, WaitReason
 from enbanc.domain.masks import Masking
 from enbanc.domain.request import Limits
@@ -80,6 +81,11 @@ class SessionView(OutputView, kw_only=True):
     messages: tuple[Turn, ...]
     masking: Masking | None
     prompt_token_ids: list[int]
+    structured_outputs: StructuredOutputs | None
+    """The form that was asked for, under either name."""
+    bad_words: tuple[str, ...]
+    automaton: bytes | None
+    """What those two were compiled to. Given it too, `enbanc reference` repeats the text in any release."""
     carried_placeholders: list[str]
     """The unknown placeholders in the opening of a continuation, which holds its parent's text."""
 
@@ -185,12 +191,16 @@ def output_view(
 
 
 def with_prompt(output: OutputView, session: Session) -> SessionView:
+    constraint = session.settings.constraint or Constraint()
     return SessionView(
         **msgspec.structs.asdict(output),
         prompt=session.prompt_text,
         messages=session.messages,
         masking=session.masking,
         prompt_token_ids=session.prompt,
+        structured_outputs=constraint.as_asked(),
+        bad_words=constraint.bad_words,
+        automaton=constraint.automaton or None,
         carried_placeholders=_carried_placeholders(session),
     )
 
@@ -218,7 +228,7 @@ def provenance(roster: Roster, spans: Iterable[Span]) -> Provenance:
 def _overview(session: Session, waiting_for: list[str]) -> dict[str, Any]:
     settings = msgspec.structs.asdict(session.settings)
     del settings["space_in_prompt"], settings["thought"]  # `prompt` shows them
-    del settings["constraint"]
+    del settings["constraint"]  # It may be long, so only a whole session has it.
     return {
         "id": session.id,
         "state": "paused" if waiting_for else session.state,

@@ -8,6 +8,8 @@ from typing import NamedTuple, NoReturn, TypeVar
 
 from msgspec.structs import replace
 
+from enbanc.constraints.jobs import job_for, with_automaton
+from enbanc.domain.constraints import field_of
 from enbanc.domain.request import (
     CompletionSessionRequest,
     ConversationRequest,
@@ -27,6 +29,7 @@ from enbanc.gateway.masking import previews
 from enbanc.gateway.masking.masker import Context, Masker
 from enbanc.gateway.masking.sources import Sources, named_by, no_such_answer, no_such_parent
 from enbanc.gateway.starting import overlong
+from enbanc.gateway.starting.compiling import Compiling
 from enbanc.gateway.starting.token_cache import TokenCache, TooManyTokens
 from enbanc.gateway.starting.tokenizing import Tokenizing
 from enbanc.store import Store, StoreError, User
@@ -64,10 +67,12 @@ class Drafts:
         self.masker = Masker(store)
         self._store, self._catalog, self._limits = store, catalog, limits
         self._tokenizing, self._cache = Tokenizing(), TokenCache()
+        self._compiling = Compiling()
 
     def forget(self, user: str) -> None:
         self.masker.detector.cache.forget(user)
         self._cache.forget(user)
+        self._compiling.cache.forget(user)
 
     async def keep_expiring(self) -> NoReturn:
         """Drops what is old, and the texts of each user who has had one deleted through any gateway."""
@@ -76,14 +81,17 @@ class Drafts:
             await asyncio.sleep(_EXPIRE_EVERY_S)
             self.masker.detector.cache.expire()
             self._cache.expire()
+            self._compiling.cache.expire()
             with contextlib.suppress(StoreError):
                 tags = await deleters.new()
-                for user in self._cache.users() if tags != set() else ():
-                    if tags is None or tag_of(user) in tags:
-                        self._cache.forget(user)
+                for cache in (self._cache, self._compiling.cache) if tags != set() else ():
+                    for user in cache.users():
+                        if tags is None or tag_of(user) in tags:
+                            cache.forget(user)
 
     def close(self) -> None:
         self._tokenizing.close()
+        self._compiling.close()
         self.masker.detector.close()
 
     async def context(self, user: User, request: SessionRequest, *, must_mask: bool = False) -> Context:
@@ -118,15 +126,24 @@ class Drafts:
             nonlocal last
             if not (last and context.agrees_with(last[1])):
                 masker = self.masker
-                last = await advising(
+                drawn, change = await advising(
                     masker.mask(new, request, context, detected, tokenize)
                     if detected
                     else masker.pass_on(new, context)
                 )
+                last = await self._compiled(drawn, request, entry), change
             previews.require(request.preview, last[0])
             return last
 
         return Draft(request, finish)
+
+    async def _compiled(self, new: NewSession, request: SessionRequest, entry: Entry) -> NewSession:
+        if not new.settings.constraint:
+            return new
+        job = job_for(entry.tokenizer, new.prompt, new.settings, new.masking)
+        field = field_of(request.response_format, request.structured_outputs)
+        automaton = await self._compiling.automaton(new.user, job, field)
+        return replace(new, settings=with_automaton(new.settings, automaton))
 
     async def _sources(self, user: User, request: SessionRequest) -> Sources:
         sources = Sources(scope_of(request.matter))
