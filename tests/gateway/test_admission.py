@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.gateway.cluster.coordinators import Coordinators
+from enbanc.gateway.queue import admission
 from enbanc.gateway.queue.gate import Gate, Position
 from enbanc.gateway.queue.pace import Pace
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.store.tables.accounts import key_id
+from enbanc.store.tables.queue import Open, Queue
 from enbanc.wire.feed import Cancel
 from tests.gateway.rig import DEADLINE_S, Client, Rig, until
 
@@ -202,3 +204,29 @@ async def test_a_request_whose_roster_is_replaced_as_it_seeks_a_coordinator_gets
     monkeypatch.setattr(Coordinators, "choose", overtaken)
     await rig.user.create()
     assert [each["roster"] for each in (await rig.user.get("/v1/sessions"))["data"]] == [rig.puppet.roster.id]
+
+
+async def test_gateways_that_read_a_page_at_a_time_fill_each_seat_once(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pages, page = [], Queue.page
+
+    async def counted(*given: Any, **options: bool) -> list[Open]:
+        pages.append(len(found := await page(*given, **options)))
+        return found
+
+    monkeypatch.setattr(admission, "_PAGE", 4)
+    user = await rig.client("Ada", await rig.only_gateway(max_sessions=10))
+    sessions = [await user.create(max_tokens=1) for _ in range(30)]
+    for _ in range(2):
+        await rig.gateway(max_sessions=10)
+    for ended in range(3, 16, 3):
+        for session in sessions[ended - 3 : ended]:
+            await rig.puppet.commit(session, [500])
+        await shows(user, sessions[ended + 9], state="running")
+        assert {x.session for x in await rig.store.ledger.leases() if x.owner} == {
+            *sessions[ended : ended + 10]
+        }
+    monkeypatch.setattr(Queue, "page", counted)
+    await until(lambda: len(pages) > 30)
+    assert max(pages) == 4

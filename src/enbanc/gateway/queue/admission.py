@@ -34,6 +34,7 @@ _RESTS = 20
 """A review is followed by at least this multiple of the time for which it held the event loop."""
 _PAGE, _NEWEST = 500, 2000
 """A review reads a page of the open sessions in turn, and the newest. So its cost has a bound."""
+_LONG_QUEUE = 100
 _FIRST_REVIEW_S = 2.0
 _SPREAD_S = 5
 """Added to Retry-After at random, so that those refused together do not return together."""
@@ -70,6 +71,11 @@ class Admission:
     def is_full(self) -> bool:
         """Whether even a lawyer with the first turn would be refused."""
         return self._refusal(self._asking("", "", Tier.ORDINARY)) is not None
+
+    @property
+    def is_long(self) -> bool:
+        """Whether so many lawyers wait that no seat would stay empty for want of one more."""
+        return self.gate.lawyers.waiting >= _LONG_QUEUE
 
     def refuse_if_full(self, user: User, *, bulk: bool) -> None:
         """Raises if none of her sessions could be taken, even one whose text has been read."""

@@ -35,6 +35,7 @@ from enbanc.gateway.queue.admission import Admission
 from enbanc.gateway.reading.sessions import SessionService
 from enbanc.gateway.routes.metrics import Metrics
 from enbanc.gateway.starting import idempotency
+from enbanc.gateway.starting.door import Door
 from enbanc.gateway.starting.proposals import Draft, Drafts
 from enbanc.gateway.starting.takeover import Takeover
 from enbanc.store import RosterRetired, Store, StoreError, User
@@ -51,9 +52,6 @@ from enbanc.wire.feed import Nudge
 _LAST_WRITES_S = 2.0
 _TURN_S = 5.0
 """Bounded, or in an outage each request would wait out the patience of all those before it."""
-_AT_THE_DOOR = 16
-"""Requests that begin in two turns of the event loop. Starting is dear, and a crowd of starts in one turn
-would hold up every stream and cancellation."""
 _Result = TypeVar("_Result")
 _Started = tuple[Session, bool]
 Ask = Callable[[bool], list[SessionRequest]]
@@ -119,7 +117,7 @@ class Intake:
         self._drafts = Drafts(store, catalog, self.limits)
         self.withdrawals = Withdrawals(store, self._drafts.masker.detector, sessions.closed)
         self._writing: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._door = asyncio.Semaphore(_AT_THE_DOOR)
+        self._door = Door()
         self._errands: set[asyncio.Task[Any]] = set()
 
     async def start(self, asker: Asker, request: SessionRequest) -> _Started:
@@ -205,8 +203,12 @@ class Intake:
     async def _start_on(self, entry: Entry, asker: Asker, asked: list[SessionRequest]) -> list[_Started]:
         user, date, began = asker.user, today(), time.monotonic()
         self._admission.refuse_if_full(user, bulk=asked[0].service_tier == "flex")  # before any work
-        async with self._door:
-            await asyncio.sleep(0)
+        is_known = self._door.is_known(user.id, asked[0])
+        await (
+            self._door.enter_in_spare_time()
+            if self._admission.is_long and not is_known
+            else self._door.enter()
+        )
         digest = idempotency.digest(asked[0]) if asker.idempotency_key else b""
         sent: list[_Write] = []
         try:
