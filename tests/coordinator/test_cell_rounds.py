@@ -141,3 +141,21 @@ async def test_a_table_that_is_lost_or_damaged_is_written_again(
     await (registry.put(DOCUMENT, content) if content else registry.delete(DOCUMENT))
     await cluster.rounds(41)
     assert await registry.get(DOCUMENT) == before
+
+
+async def test_servers_that_come_one_by_one_get_their_places_in_a_few_tables(cluster: Cluster) -> None:
+    version = cluster.table.version
+    for number in range(15, 45):
+        heard = cluster.pulses["c0"].heard
+        cluster.pulses["c0"].heard = Heard(seated=heard.seated | {min(SEATED)._replace(number=number)})
+        await cluster.rounds(1)
+    await cluster.rounds(6)
+    assert (len(cluster.table.firms["a"].line), cluster.table.version) == (45, version + 2)
+
+
+async def test_only_a_server_that_stays_away_loses_its_place(cluster: Cluster) -> None:
+    for turn in range(SETTLING_ROUNDS + 8):
+        for pulse in cluster.pulses.values():
+            pulse.heard = Heard(seated=frozenset(x for x in SEATED if x.number not in (14, turn // 4)))
+        await cluster.rounds(1)
+    assert sorted(cluster.table.firms["a"].line) == list(range(14))

@@ -82,7 +82,7 @@ def test_after_any_changes_every_cell_can_serve_and_a_second_look_changes_nothin
             own = [server for server in seated if server.firm == firm]
             for members in table.firms[firm].members:
                 here = [server for server in own if server.number in members]
-                assert len(here) >= min(SERVERS, len(own))
+                assert len(here) >= min(SERVERS if settle else 2, len(own))
                 for model, audit in itertools.product("mn", (False, True)):
                     caps = [
                         max(
@@ -121,11 +121,12 @@ def test_a_loss_only_lends_a_neighbour_and_a_return_puts_everything_back() -> No
     before, living = settled(30, 30, 30), coordinators(range(30))
     lost = {name: where for name, where in living.items() if name != before.cells[4][1]}
     during = revise(before, lost, servers(30, set(range(30)) - before.firms["f1"].members[7]))
-    assert len(links(during) - links(before)) == 3 * 3
+    assert len(links(during) - links(before)) == 2 * 3
     assert {name for *_, name in links(before) - links(during)} == living.keys() - lost.keys()
     lent = during.shares("f1", 7, during.range_of(7, "", []))
-    assert sorted(lent.values()) == pytest.approx([0, 0, 0, *[1 / 30] * 3])
-    after = revise(during, living, servers(30, 30))
+    assert sorted(lent.values()) == pytest.approx([0, 0, 0, 1 / 20, 1 / 20])
+    assert links(revise(during, living, servers(30, 30))) >= links(before) | links(during)
+    after = revise(revise(during, living, servers(30, 30)), living, servers(30, 30), settle=True)
     assert (after.cells, after.firms) == (before.cells, before.firms)
 
 

@@ -115,7 +115,7 @@ async def test_a_failed_read_after_an_outage_does_not_cost_the_others_their_grac
     pulse = Pulse("east", str(tmp_path / "store.db"), probe, lambda _: asyncio.sleep(0))
     pulse._loop.close()
     registry = SimpleNamespace(heartbeat=heartbeat, peers=peers)
-    pulse._steward = Mock(Steward, table=Table(), unsettled_rounds=0)
+    pulse._steward = Mock(Steward, table=Table(), is_busy=False)
     pulse._store = SimpleNamespace(registry=registry, ledger=SimpleNamespace(census=census))
     for _ in range(20):
         beats["west"] += 1

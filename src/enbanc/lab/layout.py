@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from enbanc.config import DEFAULT_MAX_ENTRIES, Config, CoordinatorConfig, GatewayConfig, WorkerConfig, load
+from enbanc.coordinator.cells.table import FEW_COORDINATORS
 from enbanc.domain.roster import Roster
 from enbanc.files import write_private
 from enbanc.lab.conditions import Conditions, firm_name
@@ -152,6 +153,8 @@ class Layout:
     def _worker(self, name: str) -> Config:
         index, server = seat_of(name)
         firm, targets = self._conditions.firms[index], self._of("coordinator")
+        if len(targets) > FEW_COORDINATORS:  # As a front would, it leads each server to one.
+            targets = [targets[(index + server) % len(targets)]]
         twins = [
             self._addresses[each] for each in of_role("worker", self._addresses) if seat_of(each)[0] == index
         ]

@@ -15,6 +15,8 @@ from enbanc.store.tables.registry import Seated
 
 SERVERS = 3
 """Of each firm in a cell: one for a session's home, one for its copy, and a third for a hearing."""
+_FEWEST_HERE = 2
+"""A cell with fewer is lent some at once."""
 _FEWEST_SERVERS = 2.25
 """Cells merge only below this mean, so that a few lost servers move no coordinator."""
 _FEWEST_COORDINATORS = 2
@@ -24,18 +26,32 @@ _GOLDEN = 0.6180339887
 
 
 def revise(
-    old: Table, coordinators: Mapping[str, str], seated: Iterable[Seated], *, settle: bool = False
+    old: Table,
+    coordinators: Mapping[str, str],
+    seated: Iterable[Seated],
+    *,
+    settle: bool = False,
+    excused: Collection[tuple[str, int]] = (),
 ) -> Table:
-    """`coordinators` has the address of each living one. If nothing need change, the result equals `old`."""
+    """`coordinators` has the address of each living one. If nothing need change, the result is `old`.
+
+    `excused` servers, by firm and number, keep their places even if the table is to `settle`.
+    """
     servers = defaultdict[str, set[Seated]](set)
     for server in seated:
         servers[server.firm].add(server)
-    lines = {
-        firm: _line(old.firms.get(firm), {server.number for server in servers[firm]}, settle)
-        for firm in sorted(old.firms.keys() | servers.keys())
-    }
+    lines = {}
+    for firm in sorted(old.firms.keys() | servers.keys()):
+        line, here = old.firms[firm].line if firm in old.firms else (), {x.number for x in servers[firm]}
+        # A firm that is wholly away keeps its line, so that its servers return to their own texts.
+        away = [n for n in line if n not in here and (not (settle and here) or (firm, n) in excused)]
+        lines[firm] = rearrange(line, here.union(away[len(here.difference(line)) :]))
     count = _count(len(old.cells), len(coordinators), [len(lines[x]) for x in lines if servers[x]], settle)
-    firms = {firm: _lineup(line, frozenset(servers[firm]), count) for firm, line in lines.items()}
+    firms = {}
+    for firm, line in lines.items():
+        keeps_spares = not settle and count == len(old.cells) and firm in old.firms
+        before = old.firms[firm].members if keeps_spares and line == old.firms[firm].line else None
+        firms[firm] = _lineup(line, frozenset(servers[firm]), count, before)
     former = old.lost | {name: cell for cell, names in enumerate(old.cells) for name in names}
     former = former if count == len(old.cells) else {}
     lost = {name: cell for name, cell in former.items() if not (settle or name in coordinators)}
@@ -50,6 +66,8 @@ def rearrange(old: Sequence[int], servers: Collection[int]) -> tuple[int, ...]:
     Newcomers fill the gaps. If the line must then grow or shrink by so many places, it is cut into as many
     stretches, and each gains or loses one. A server that so loses its place fills a gap in another stretch.
     """
+    if not old:
+        return tuple(sorted(servers))
     new = sorted(set(servers) - set(old), reverse=True)
     line = [number if number in servers else new.pop() if new else None for number in old]
     stretches, offset = len(new) or line.count(None), len(old) * _GOLDEN % 1
@@ -65,15 +83,6 @@ def rearrange(old: Sequence[int], servers: Collection[int]) -> tuple[int, ...]:
             displaced.append(line.pop(at))
     filled = (displaced.pop() if number is None else number for number in line)
     return tuple(number for number in filled if number is not None)
-
-
-def _line(old: Lineup | None, here: set[int], settle: bool) -> tuple[int, ...]:
-    """A firm that is wholly away keeps its line, so that its servers return to their own texts."""
-    if old is None:
-        return tuple(sorted(here))
-    away = [number for number in old.line if number not in here]
-    kept = [] if settle and here else away[len(here.difference(old.line)) :]
-    return rearrange(old.line, here.union(kept))
 
 
 def _count(old: int, coordinators: int, sizes: Sequence[int], settle: bool) -> int:
@@ -111,7 +120,13 @@ def _cells(
 
 
 @functools.lru_cache(256)
-def _lineup(line: tuple[int, ...], seated: frozenset[Seated], cells: int) -> Lineup:
+def _lineup(
+    line: tuple[int, ...], seated: frozenset[Seated], cells: int, before: tuple[frozenset[int], ...] | None
+) -> Lineup:
+    """With the members from `before`, it lends no more than it must and takes back none that is here.
+
+    Or every server that was late for a moment would make others dial, which makes more of them late.
+    """
     here, size, kinds = {server.number for server in seated}, len(line), _kinds(seated)
     members = []
     for cell in range(cells):
@@ -119,11 +134,14 @@ def _lineup(line: tuple[int, ...], seated: frozenset[Seated], cells: int) -> Lin
         gaps = [abs((at + 0.5) / size - (cell + 0.5) / cells) for at in range(size)]
         # The line's ends are neighbours, or the servers near them would be lent most.
         nearest = [number for _, number in sorted(zip((min(x, 1 - x) for x in gaps), line, strict=True))]
+        if before:
+            own |= before[cell] & here
         for kind in kinds:
             if own.isdisjoint(kind):
                 own.add(next(number for number in nearest if number in kind))
         spares = [number for number in nearest if number in here and number not in own]
-        members.append(frozenset(own.union(spares[: max(SERVERS - len(own & here), 0)])))
+        lacking = (_FEWEST_HERE if before else SERVERS) - len(own & here)
+        members.append(frozenset(own.union(spares[: max(lacking, 0)])))
     return Lineup(line, frozenset(line) - here, tuple(members))
 
 

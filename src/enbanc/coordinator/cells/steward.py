@@ -6,25 +6,42 @@ import msgspec
 import structlog
 
 from enbanc.coordinator.cells.revision import revise
-from enbanc.coordinator.cells.table import Table
+from enbanc.coordinator.cells.table import FEW_COORDINATORS, Table
 from enbanc.store import Damaged
 from enbanc.store.tables.registry import Registry, Seated
 
 DOCUMENT = "cells"
 SETTLING_ROUNDS = 40
 """A lost node's place is kept for so long. Most restarts take less."""
+_SPACING_ROUNDS = 2
+"""In a large cluster, between two tables that differ only in their servers."""
+_LULL_ROUNDS, _GATHERING_ROUNDS = 4, 20
+"""There, new servers get their places together: once none has come for the first time, or after the second.
+Each table makes servers dial, and one for each of 720 newcomers overloads every machine."""
 _log = structlog.get_logger()
 
 
 class Steward:
     def __init__(self, registry: Registry) -> None:
         self.table = Table()
-        self.unsettled_rounds = 0
-        """For how long the table has kept places for the lost."""
         self._registry = registry
         self._stored: bytes | None = None
         self._damaged = False
         self._reviewed: object = None
+        self._aged, self._age, self._waits = self.table, 0, False
+        """The table, the rounds for which it has stood, and whether those are too few for another."""
+        self._unsettled = 0
+        """The rounds for which it has kept places for the lost."""
+        self._long_away: set[tuple[str, int]] = set()
+        """The servers that have been away for all of them."""
+        self._newcomers: frozenset[Seated] = frozenset()
+        self._lull = self._gathering = 0
+        """The rounds since the last of those came, and since the first."""
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a later round may change the table with no further news."""
+        return bool(self._unsettled or self._newcomers or self._waits)
 
     async def read(self) -> None:
         """Before the heartbeats are read, so that no table is replaced by one from older news.
@@ -41,21 +58,46 @@ class Steward:
 
     async def review(self, coordinators: Mapping[str, str], seated: frozenset[Seated]) -> None:
         """One round, after `read`."""
-        old, case = self.table, (self._stored, coordinators, seated)
-        self.unsettled_rounds += self.unsettled_rounds > 0
-        settle = self.unsettled_rounds > SETTLING_ROUNDS
-        if not coordinators or (case == self._reviewed and not settle):
+        old, is_large = self.table, len(coordinators) > FEW_COORDINATORS
+        self._age = self._age + 1 if old is self._aged else 0
+        self._aged, self._newcomers = old, self._newcomers if is_large else frozenset()
+        seated = self._admitted(seated) if is_large else seated
+        self._unsettled += self._unsettled > 0
+        settle, case = self._unsettled > SETTLING_ROUNDS, (self._stored, coordinators, seated)
+        self._waits = is_large and self._age < _SPACING_ROUNDS and coordinators == old.addresses
+        if self._waits or not coordinators or (case == self._reviewed and not settle):
             return
-        new = revise(old, coordinators, seated, settle=settle)
-        if new != old or self._stored is None:
-            content = msgspec.json.encode(new, order="deterministic")
-            if self._damaged:
-                await self._registry.put(DOCUMENT, content)
-            elif not await self._registry.replace(DOCUMENT, self._stored, content):
-                return
-            self.table, self._stored = new, content
-            if new.cells != old.cells:
-                _log.info("cells changed", version=new.version, cells=" | ".join(map(" ".join, new.cells)))
+        here = {(server.firm, server.number) for server in seated}
+        away = {(firm, number) for firm, lineup in old.firms.items() for number in lineup.line} - here
+        self._long_away &= away
+        new = revise(old, coordinators, seated, settle=settle, excused=away - self._long_away)
+        if (new != old or self._stored is None) and not await self._write(new):
+            return
         settled = revise(new, coordinators, seated, settle=True) == new
-        self.unsettled_rounds = 0 if settled else max(self.unsettled_rounds, 1)
+        if settled or settle or not self._unsettled:
+            self._unsettled, self._long_away = int(not settled), away
         self._reviewed = self._stored, coordinators, seated
+
+    def _admitted(self, seated: frozenset[Seated]) -> frozenset[Seated]:
+        """Leaves out newcomers while more keep coming, unless their firm has no other server."""
+        placed = {(firm, number) for firm, lineup in self.table.firms.items() for number in lineup.line}
+        known = frozenset(server for server in seated if (server.firm, server.number) in placed)
+        newcomers, before = seated - known, self._newcomers
+        self._lull = self._lull + 1 if newcomers <= before else 0
+        self._gathering = self._gathering + 1 if newcomers & before else 0
+        self._newcomers = newcomers
+        if self._lull >= _LULL_ROUNDS or self._gathering >= _GATHERING_ROUNDS:
+            return seated
+        served = {server.firm for server in known}
+        return known.union(server for server in newcomers if server.firm not in served)
+
+    async def _write(self, new: Table) -> bool:
+        content = msgspec.json.encode(new, order="deterministic")
+        if self._damaged:
+            await self._registry.put(DOCUMENT, content)
+        elif not await self._registry.replace(DOCUMENT, self._stored, content):
+            return False
+        if new.cells != self.table.cells:
+            _log.info("cells changed", version=new.version, cells=" | ".join(map(" ".join, new.cells)))
+        self.table, self._stored = new, content
+        return True

@@ -11,6 +11,8 @@ from collections.abc import Sequence
 import msgspec
 
 Range = tuple[float, float]
+FEW_COORDINATORS = 6
+"""Every server can afford to dial so many."""
 _SLIVER = 0.05
 """A coordinator leaves out a server of which it would have so little. Even one session there would make it
 write to that server, and hear from it, in every batch."""

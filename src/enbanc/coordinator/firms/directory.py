@@ -10,7 +10,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from enbanc.coordinator.cells.table import Table
+from enbanc.coordinator.cells.table import FEW_COORDINATORS, Table
 from enbanc.store.tables.registry import Seated
 from enbanc.wire.cells import Cell, Place
 from enbanc.wire.link import Hello
@@ -131,11 +131,12 @@ class Directory:
                 server.send(cell)
 
     def _cell_for(self, hello: Hello, busy_guests: frozenset[int]) -> Cell:
-        """One that has no cell yet stays with us, or with everybody if there is only one."""
+        """One that has no cell yet stays with us, or with everybody if those are few."""
         table = self.table
-        names = table.cells[0] if len(table.cells) == 1 else table.coordinators_of(hello.firm, hello.server)
+        is_small = len(table.cells) == 1 and len(table.addresses) <= FEW_COORDINATORS
+        names = table.cells[0] if is_small else table.coordinators_of(hello.firm, hello.server)
         own = frozenset(names or {self.name} & table.addresses.keys())
         twins = self._members.get(hello.firm, frozenset()) | busy_guests
         twins = twins - {hello.server} if hello.server in twins else frozenset()
         cell = Cell(self.name, table.version, table.addresses, own, stale=not (self.fresh and own))
-        return replace(cell, twins=twins) if len(table.cells) > 1 else cell
+        return cell if is_small else replace(cell, twins=twins)

@@ -162,7 +162,7 @@ class Pulse:
             await steward.review({name: address for name, (address, _) in members.items()}, seated)
         table = steward.table
         self._cell = self._cell if (cell := table.cell_of(self._name)) is None else cell
-        self._lookout.end_round(amiss=succession.is_amiss or steward.unsettled_rounds > 0 or cell is None)
+        self._lookout.end_round(amiss=succession.is_amiss or steward.is_busy or cell is None)
         sound = [] if cell is None else succession.sound(table.cells[cell])
         await self._report(Round(census.epochs, claimed, reasons, inherited, table, sound, self._elsewhere))
         for name, beats in succession.forgotten():
