@@ -184,7 +184,7 @@ class Dispatch:
         return held is not None and held.works and self._note(held, Sign.ALARM)
 
     def uses(self, link: int) -> bool:
-        return link in self._engaged
+        return self._links[link].holds
 
     def may_leave(self, link: int) -> bool:
         held = self._links[link]
