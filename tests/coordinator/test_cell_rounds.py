@@ -68,7 +68,7 @@ async def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncItera
             pulse._loop.close()
             pulse.heard, pulse.for_firms = Heard(seated=SEATED), f"{name}:1"
             await stack.enter_async_context(pulse._store)
-        await cluster.rounds(20)
+        await cluster.rounds(24)
         assert [len(cell) for cell in cluster.table.cells] == [2] * 5
         yield cluster
 
@@ -145,12 +145,12 @@ async def test_a_table_that_is_lost_or_damaged_is_written_again(
 
 async def test_servers_that_come_one_by_one_get_their_places_in_a_few_tables(cluster: Cluster) -> None:
     version = cluster.table.version
-    for number in range(15, 45):
+    for number in range(15, 60):
         heard = cluster.pulses["c0"].heard
         cluster.pulses["c0"].heard = Heard(seated=heard.seated | {min(SEATED)._replace(number=number)})
         await cluster.rounds(1)
-    await cluster.rounds(6)
-    assert (len(cluster.table.firms["a"].line), cluster.table.version) == (45, version + 2)
+    await cluster.rounds(10)
+    assert (len(cluster.table.firms["a"].line), cluster.table.version) == (60, version + 2)
 
 
 async def test_only_a_server_that_stays_away_loses_its_place(cluster: Cluster) -> None:

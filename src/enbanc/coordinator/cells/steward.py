@@ -1,6 +1,9 @@
-"""Keeps the stored table in step with who runs. Every coordinator does, and the first to write wins."""
+"""Keeps the stored table in step with who runs. Any coordinator may write it, and the first wins.
 
-from collections.abc import Mapping
+In a large cluster the others leave changes of servers to the first by name, as all would work out the same.
+"""
+
+from collections.abc import Iterable, Mapping
 
 import msgspec
 import structlog
@@ -8,23 +11,23 @@ import structlog
 from enbanc.coordinator.cells.revision import revise
 from enbanc.coordinator.cells.table import FEW_COORDINATORS, Table
 from enbanc.store import Damaged
-from enbanc.store.tables.registry import Registry, Seated
+from enbanc.store.tables.registry import Heard, Registry, Seated
 
 DOCUMENT = "cells"
 SETTLING_ROUNDS = 40
 """A lost node's place is kept for so long. Most restarts take less."""
 _SPACING_ROUNDS = 2
 """In a large cluster, between two tables that differ only in their servers."""
-_LULL_ROUNDS, _GATHERING_ROUNDS = 4, 20
+_LULL_ROUNDS, _GATHERING_ROUNDS = 8, 40
 """There, new servers get their places together: once none has come for the first time, or after the second.
 Each table makes servers dial, and one for each of 720 newcomers overloads every machine."""
 _log = structlog.get_logger()
 
 
 class Steward:
-    def __init__(self, registry: Registry) -> None:
+    def __init__(self, name: str, registry: Registry) -> None:
         self.table = Table()
-        self._registry = registry
+        self._name, self._registry = name, registry
         self._stored: bytes | None = None
         self._damaged = False
         self._reviewed: object = None
@@ -56,9 +59,13 @@ class Steward:
         except (Damaged, msgspec.DecodeError):
             self._stored, self._damaged = None, True
 
-    async def review(self, coordinators: Mapping[str, str], seated: frozenset[Seated]) -> None:
-        """One round, after `read`."""
+    async def review(self, coordinators: Mapping[str, str], heard: Iterable[Heard]) -> None:
+        """One round, after `read`. `heard` is from those coordinators."""
         old, is_large = self.table, len(coordinators) > FEW_COORDINATORS
+        if is_large and self._name != min(coordinators) and coordinators == old.addresses:
+            self._unsettled, self._newcomers, self._waits = 0, frozenset(), False
+            return
+        seated = frozenset().union(*(each.seated for each in heard))
         self._age = self._age + 1 if old is self._aged else 0
         self._aged, self._newcomers = old, self._newcomers if is_large else frozenset()
         seated = self._admitted(seated) if is_large else seated
@@ -79,7 +86,7 @@ class Steward:
         self._reviewed = self._stored, coordinators, seated
 
     def _admitted(self, seated: frozenset[Seated]) -> frozenset[Seated]:
-        """Leaves out newcomers while more keep coming, unless their firm has no other server."""
+        """Leaves out newcomers while more keep coming, unless their firm has lost all its others."""
         placed = {(firm, number) for firm, lineup in self.table.firms.items() for number in lineup.line}
         known = frozenset(server for server in seated if (server.firm, server.number) in placed)
         newcomers, before = seated - known, self._newcomers
@@ -88,8 +95,8 @@ class Steward:
         self._newcomers = newcomers
         if self._lull >= _LULL_ROUNDS or self._gathering >= _GATHERING_ROUNDS:
             return seated
-        served = {server.firm for server in known}
-        return known.union(server for server in newcomers if server.firm not in served)
+        away = self.table.firms.keys() - {server.firm for server in known}
+        return known.union(server for server in newcomers if server.firm in away)
 
     async def _write(self, new: Table) -> bool:
         content = msgspec.json.encode(new, order="deterministic")

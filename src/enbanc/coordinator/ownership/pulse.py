@@ -73,7 +73,7 @@ class Pulse:
         self._stop, self._hurry, self._beaten = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._late = self._gap = False
         self._namesake = ""
-        self._steward, self._lookout, self._cell = Steward(self._store.registry), Lookout(name), 0
+        self._steward, self._lookout, self._cell = Steward(name, self._store.registry), Lookout(name), 0
         self._elsewhere: frozenset[int] = frozenset()
 
     @property
@@ -158,8 +158,8 @@ class Pulse:
                 succession.heard_by_others(),
                 succession.members(steward.table.addresses),
             )
-            seated = frozenset().union(*{heard.seated for _, heard in members.values()})
-            await steward.review({name: address for name, (address, _) in members.items()}, seated)
+            addresses = {name: address for name, (address, _) in members.items()}
+            await steward.review(addresses, (heard for _, heard in members.values()))
         table = steward.table
         self._cell = self._cell if (cell := table.cell_of(self._name)) is None else cell
         self._lookout.end_round(amiss=succession.is_amiss or steward.is_busy or cell is None)

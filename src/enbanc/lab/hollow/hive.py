@@ -5,6 +5,8 @@ But they share the interpreter's lock, which makes them slower under load, and t
 """
 
 import asyncio
+import os
+import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -15,8 +17,17 @@ import uvloop
 from enbanc.worker.node import Worker
 
 
+def _keep_to_one_core() -> None:
+    """Only one thread can run anyway. Spread over a crowded machine, each would queue for a core while it
+    held the interpreter's lock, and all of them would stand still for seconds."""
+    if sys.platform == "linux":
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, [cores[os.getpid() % len(cores)]])
+
+
 async def run_hive(workers: Sequence[Worker], stop: asyncio.Event) -> None:
     """Serve until `stop`, or until one of them ends."""
+    _keep_to_one_core()
     loop, stoppers = asyncio.get_running_loop(), list[Callable[[], object]]()
 
     def serve(worker: Worker, own_loop: asyncio.AbstractEventLoop, own_stop: asyncio.Event) -> None:
