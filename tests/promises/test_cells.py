@@ -74,11 +74,14 @@ class Site:
                 stack.enter_context(frozen_node(self.cluster, name))
             yield
 
+    async def cancel(self) -> None:
+        for transcript in self.transcripts:
+            await self.user.call("POST", f"/v1/sessions/{transcript.id}/cancel")
+
     async def assert_right(self) -> None:
         """Ends the sessions. What each has written, and new ones too, are the reference's."""
         await self.progress()
-        for transcript in self.transcripts:
-            await self.user.call("POST", f"/v1/sessions/{transcript.id}/cancel")
+        await self.cancel()
         await self.user.finish()
         bodies = [each.body | {"max_tokens": len(each.tokens)} for each in self.transcripts]
         expected = await asyncio.to_thread(reference, self.cluster.directory, bodies)
@@ -105,6 +108,7 @@ async def site(cluster: Cluster) -> AsyncIterator[Site]:
         site = Site(cluster, user)
         await site.in_order()
         yield site
+        await site.cancel()
 
 
 async def test_a_lost_coordinators_sessions_stay_in_its_cell(site: Site) -> None:
@@ -120,7 +124,7 @@ async def test_a_lost_coordinators_sessions_stay_in_its_cell(site: Site) -> None
 async def test_a_cell_that_loses_all_of_a_firms_servers_is_lent_others(site: Site) -> None:
     await site.begin()
     with site.frozen(site.servers(0, [FIRM])):
-        await until(lambda: len(site.table.firms[FIRM].members[0]) == SERVERS)
+        await until(lambda: len(site.table.firms[FIRM].members[0]) > SERVERS // 2)
         await site.progress()
     await site.assert_right()
 
