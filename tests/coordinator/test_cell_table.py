@@ -180,3 +180,8 @@ def test_a_firm_that_doubles_and_halves_keeps_its_old_servers_near_their_texts(s
     for size in range(60 - step, 29, -step):
         line = rearrange(line, range(size))
     assert line == first
+
+
+def test_no_cell_loses_two_of_a_firms_servers_with_a_machine_that_has_five_in_a_row() -> None:
+    for members in settled(30, 30).firms["f0"].members:
+        assert min(b - a for a, b in itertools.pairwise(sorted(members))) >= 5

@@ -66,9 +66,10 @@ def rearrange(old: Sequence[int], servers: Collection[int]) -> tuple[int, ...]:
     Newcomers fill the gaps. If the line must then grow or shrink by so many places, it is cut into as many
     stretches, and each gains or loses one. A server that so loses its place fills a gap in another stretch.
     """
+    # Neighbouring numbers may share a machine, so they must not be each other's copies.
+    new = sorted(set(servers) - set(old), key=lambda number: number * _GOLDEN % 1)
     if not old:
-        return tuple(sorted(servers))
-    new = sorted(set(servers) - set(old), reverse=True)
+        return tuple(new)
     line = [number if number in servers else new.pop() if new else None for number in old]
     stretches, offset = len(new) or line.count(None), len(old) * _GOLDEN % 1
     displaced: list[int | None] = []
