@@ -80,7 +80,7 @@ async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
         rig.run(steps=10)
         rig.run(links=[0], steps=100)
     lines[0].alive_at = lines[0].payload_at = lines[1].alive_at = old.now
-    monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: old.now))
+    monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: old.now, thread_time=float))
     feeds = Feeds(lambda _: None, lambda: None, lambda: None)
     well: dict[str, list[str]] = {old.roster.id: [], new.roster.id: []}
     idle = Status("idle", 0, well, well, {}, {})
