@@ -52,13 +52,12 @@ class Tuning:
     lead: float = 8
     """Trees grow to at most this multiple of the depth that the slowest firm is sent."""
 
-    # Where a session lives among a firm's servers: placement/, journal/homes.md
+    # Where a session lives among a firm's servers: placement/, journal/holdings.md
     loyal_tokens: float = 3000
     """A session goes where its text may be warm even if that has more load, by its size over this."""
-    copy_reading_s: float = math.inf
-    """A firm's sessions get copies while a server could read the text of all its own in this time.
-    A limit of 2.6 is quicker for busy firms, but a lost server then pauses its sessions for as long as that
-    reading takes. Set one only to measure what copies cost: journal/bugs/coordinators/stop-5-copies.md."""
+    keepers: int = 3
+    """So many twins share a server's copies. More would share a loss better, but each is a link to write to.
+    With 0, a lost server pauses its sessions until they are read again. Set that only to measure copies."""
     overdue_server_s: float = 1.0
     """A server that has owed an answer for this long may be frozen, so the others read its sessions."""
 
@@ -77,10 +76,10 @@ class Tuning:
     beat_grace_s: float = 0.03
     """A twin whose beat is this late is reported as frozen."""
 
-    # Long texts: worker/long_reads.py, placement/pairs.py, journal/long-texts.md
+    # Long texts: worker/long_reads.py, placement/homes.py, journal/long-texts.md
     long_text: float = 4096
     lone_long_text: float = 12_288
-    """A long text keeps to two servers of each firm, and is read in passes of its own. Among short ones it
+    """A long text may go to any server of its cell, and is read in passes of its own. Among short ones it
     takes the second to be long, since those passes cost them more than a second of ordinary reading would."""
     lone_reading_s: float = 2
     """Between the two, a text is long at a server that would take this long to read it."""
@@ -91,9 +90,7 @@ class Tuning:
     """A text that has waited for this long ranks as one of half its length."""
     reading_weight: float = 0.5
     reading_s: float = 3
-    """A server with the second to read counts as holding the first more, as a share of its firm's mean."""
-    swap_gain: float = 0.7
-    """A session under way changes to its other server if that is less burdened by this much."""
+    """A server with the second to read counts as more crowded by about the first, as a share."""
     beat_from: float = 0.5
     """Once long texts take this share of the servers' work, a batch is also sent just before each turn."""
     long_price: float = 0.5

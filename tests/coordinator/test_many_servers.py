@@ -10,7 +10,7 @@ import pytest
 
 from enbanc.coordinator.firms import door
 from enbanc.coordinator.firms.links import Downlink
-from enbanc.coordinator.placement.loads import SERVER, other_than
+from enbanc.coordinator.placement.servers import SERVER, keeper
 from enbanc.sockets import open_listeners
 from enbanc.wire import address
 from enbanc.wire.link import ServerReport
@@ -21,7 +21,7 @@ from tests.coordinator.court import HELLO, Court, until
 def test_a_servers_copies_keep_to_three_twins_and_every_server_keeps_as_many(count):
     servers = np.zeros(count, SERVER)
     servers["present"] = True
-    copies = [[other_than(servers, home, salt, 3) for salt in range(12)] for home in range(count)]
+    copies = [[keeper(servers, home, salt, 3) for salt in range(12)] for home in range(count)]
     assert all(
         len(set(own) - {home}) == len(set(own)) == min(count - 1, 3) for home, own in enumerate(copies)
     )

@@ -85,6 +85,7 @@ class Rig:
     def step(self):
         self.now += STEP_S
         step = self.engine.step(self.now)
+        self.engine.check()
         for link, payload in step.sends:
             self.down[link].append(payload)
         for run in step.decided:

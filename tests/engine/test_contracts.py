@@ -90,6 +90,7 @@ class Firm(test_twins.Linked):
 
     def score(self, link):
         super().score(link)
+        self.scorers[link].inventory.survey()
         self.engine.overhear(link, self.scorers[link].load, self.scorers[link].progress([0]))
 
     def crash(self, link):
@@ -276,7 +277,9 @@ def test_a_writer_sees_how_far_her_contract_has_been_read_again():
     firm.assert_ends_right()
 
 
-def test_a_writer_leaves_a_server_that_has_much_to_read():
+def test_a_writer_leaves_a_server_that_has_much_to_read(monkeypatch):
+    """These models take no time, so a measured cost would be noise, and could make a server seem slow."""
+    monkeypatch.setattr("enbanc.worker.meter._measure", lambda *_: (0.02, 10, 1e-8, True))
     firm = Firm(servers=2)
     writers = [firm.ask(text(user), user << 31, max_tokens=1500) for user in range(2)]
     assert {server for servers in firm.rounds(80).values() for server in servers} == {0, 1}

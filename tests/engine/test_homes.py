@@ -2,22 +2,21 @@
 
 from collections import Counter
 
-import numpy as np
 import pytest
 
 from enbanc.coordinator.placement import homes
-from enbanc.coordinator.placement.loads import SERVER, Loads
 from enbanc.domain.settings import Reconstruction, Settings
+from enbanc.forest.work import Tagged
 from enbanc.tuning import Tuning
+from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
-from enbanc.wire.spans import Span
 from enbanc.worker.meter import Meter
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_copies import PROMPT, Busy, sole_servers
 
-NO_COPIES = Tuning(copy_reading_s=1e-30)
+NO_COPIES = Tuning(keepers=0)
 LONG = [1, *range(3, 50), *range(3, 50), *range(3, 50)]
 
 
@@ -27,11 +26,20 @@ def held(rig, link):
     return set(slots["handle"][slots["size"] > 0].tolist())
 
 
-def table(counts, token_s=()):
-    servers = np.zeros((len(counts), max(counts)), SERVER)
-    servers["present"] = np.arange(max(counts)) < np.array(counts)[:, None]
-    servers["token_s"][0, : len(token_s)] = token_s
-    return servers
+def counts(rig):
+    """How many sessions have their home at each link."""
+    for link in range(len(rig.scorers)):
+        rig.score(link)
+    return [scorer.homes for scorer in rig.scorers]
+
+
+def start(rig, seeds, length=40, tag=None, prompt=PROMPT):
+    requests = {str(seed): Settings(seed=seed, max_tokens=length, ignore_eos=True) for seed in seeds}
+    for session, request in requests.items():
+        rig.engine.open(session, prompt, 0, request, rig.now, user=int(session))
+        if tag is not None:
+            rig.engine.tag(session, Tagged(handle_of(session), [tag]))
+    return requests
 
 
 @pytest.mark.usefixtures("unchecked")
@@ -63,14 +71,8 @@ def test_however_long_the_reading_would_take_a_lost_server_leaves_none(monkeypat
     rig.assert_ends_right(links=range(1, 4))
 
 
-def test_the_copies_that_a_false_alarm_made_end_with_it(monkeypatch):
-    """They cost a little more than they are worth, so only copies that were already worthwhile would stay."""
-
-    def at_a_price(slots, sessions, places, servers, prices, few, serial, review=homes._review):
-        return review(slots, sessions, places, servers, np.full_like(prices, 1.1), few, serial)
-
-    monkeypatch.setattr(homes, "_review", at_a_price)
-    rig = Busy()
+def test_the_copies_that_a_false_alarm_made_end_with_it():
+    rig = Busy(tuning=NO_COPIES)
     rig.rounds(26, without=[0])
     assert held(rig, 0) < held(rig, 1)
     rig.rounds(6)
@@ -79,20 +81,25 @@ def test_the_copies_that_a_false_alarm_made_end_with_it(monkeypatch):
 
 
 def test_firms_with_more_or_quicker_servers_share_by_what_they_can_do():
-    sessions = np.zeros((3, 4))
-    loads = Loads(table([2, 3, 4], token_s=(20e-6, 60e-6)), sessions, Span())
-    for _ in range(120):
-        loads.choose(0, 0)
-    assert sessions[0, :2] == pytest.approx([90, 30], abs=6)
-    assert sessions[1:].ravel() == pytest.approx([40, 40, 40, 0, 30, 30, 30, 30], rel=0.15)
+    rig = Rig((1, 1, 1), servers=4)
+    for link in 2, 3, 7:
+        rig.engine.detach(link)
+    for link, token_s in enumerate((20e-6, 60e-6)):
+        rig.engine.overhear(link, Load(token_s=token_s))
+    start(rig, range(120))
+    rig.step()
+    assert counts(rig) == pytest.approx([90, 30, 0, 0, 40, 40, 40, 0, 30, 30, 30, 30], rel=0.15)
 
 
 def test_sessions_with_one_tag_share_a_home_until_it_is_too_busy():
-    sessions = np.full((2, 4), 50.0)
-    loads = Loads(table([4, 4]), sessions, Span())
-    chosen = [loads.choose(0.6, 0.2).tolist() for _ in range(40)]
-    assert chosen[:10] == [[2, 2]] * 10
-    assert sessions.max() <= 1.25 * sessions.min()
+    rig = Rig((1, 1), servers=4, tuning=Tuning(loyal_tokens=5 * len(PROMPT)))
+    start(rig, range(200))
+    start(rig, range(200, 210), tag=int(0.6 * 2**32))
+    rig.step()
+    assert counts(rig) == [50, 50, 60, 50] * 2
+    start(rig, range(210, 240), tag=int(0.6 * 2**32))
+    rig.run(steps=3)
+    assert sum(homes := counts(rig)) == 480 and max(homes) <= 1.25 * min(homes)
 
 
 @pytest.mark.parametrize("hangs_up", [False, True], ids=["frozen", "gone"])
@@ -110,7 +117,6 @@ def test_the_others_share_the_sessions_of_a_lost_server_and_are_named_for_them(h
 
 
 def test_a_firm_that_returns_empty_reads_each_waiting_session_once_before_it_copies_any():
-    """Its servers have timed no passes yet, so copies look free."""
     rig = Busy()
     for link in (0, 1):
         rig.engine.detach(link)

@@ -16,13 +16,13 @@ from tests.engine.test_homes import NO_COPIES, held, omit
 from tests.engine.test_room import Roomy, begin, limited, play, running, sizes_at
 
 
-def without_reading(monkeypatch, rig, link):
+def without_reading(monkeypatch, rig, link, least=5):
     """The server answers, and says that it has a backlog, but never gets to an unread text."""
     fit = rig.scorers[link].batcher.budget.fit
 
     def neglect(nodes, unread, *rest):
         reads, served = fit(nodes, unread, *rest)
-        return reads * (unread < 5), served
+        return reads * (unread < least), served
 
     monkeypatch.setattr(rig.scorers[link].batcher.budget, "fit", neglect)
 
@@ -220,7 +220,7 @@ def test_a_stall_of_a_server_that_is_reading_a_lost_ones_sessions_adds_nothing_t
     rig.rounds(3, without=[0])
     before = held(rig, 2)
     rig.rounds(26, without=[0, 1])
-    assert held(rig, 2) == before
+    assert held(rig, 2) <= before
 
 
 def test_copies_for_a_false_alarm_go_as_soon_as_the_home_answers_though_it_has_others_to_read(monkeypatch):
@@ -229,23 +229,26 @@ def test_copies_for_a_false_alarm_go_as_soon_as_the_home_answers_though_it_has_o
     own = held(rig, 1)
     rig.rounds(26, without=[1])
     assert own & held(rig, 2)
-    without_reading(monkeypatch, rig, 1)
-    monkeypatch.setattr(rig.scorers[1].batcher.budget, "reading", lambda *_: 10)
+    without_reading(monkeypatch, rig, 1, 100)  # It does read what was written while it was away.
     rig.engine.detach(0)
     rig.rounds(8, without=[0])
     assert not own & held(rig, 2)
     assert own <= held(rig, 1), "its sessions have ended"
 
 
-def test_a_server_that_is_reading_for_another_coordinator_is_not_taken_for_frozen(monkeypatch):
-    rig = Busy(2, 24, tuning=NO_COPIES)
+def test_a_server_that_says_it_is_in_a_long_pass_is_taken_for_frozen_only_once_it_falls_silent(monkeypatch):
+    rig = Busy(2, 24, max_tokens=390, tuning=NO_COPIES)
     rig.rounds(10)
     timed(monkeypatch, rig, 1, 0.1)
     monkeypatch.setattr(rig.scorers[1].batcher.budget, "fit", lambda nodes, unread, *_: (unread, nodes < 0))
     rig.rounds(3)
     before = held(rig, 0)
-    rig.rounds(26, without=[1])
+    for _ in range(10):
+        rig.engine.overhear(1, rig.scorers[1].load, working_at=rig.now)
+        rig.rounds(10, without=[1])
     assert held(rig, 0) == before
+    rig.rounds(14, without=[1])
+    assert len(held(rig, 0)) == rig.engine.sessions > len(before) / 2
 
 
 @pytest.mark.parametrize("lost", [0, 1])

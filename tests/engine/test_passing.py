@@ -2,12 +2,14 @@
 
 import random
 
+import numpy as np
 import pytest
 
 from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement import admission
+from enbanc.forest import varint
+from enbanc.forest.stock import Stock
 from enbanc.wire.feed import SILENCE_S
-from enbanc.wire.reuse import handle_of
 from enbanc.worker.leasing import Tenant, divide, is_news
 from tests.engine.rig import STEP_S
 from tests.engine.test_room import NO_COPIES, begin, limited, play, running, sizes_at
@@ -93,19 +95,18 @@ def test_a_leaving_home_stands_in_beyond_its_share_until_its_twin_has_the_text()
     assert len(rig.written["contract"]) >= 18
 
 
-def test_a_reading_that_advances_is_not_moved(monkeypatch):
+def test_a_reading_that_advances_is_not_moved():
     rig = limited(None, None, tuning=NO_COPIES)
     begin(rig, "contract", 5000)
     rig.step()
-    homes, moves = rig.engine._dispatch._homes, []
-    servers, home = rig.engine._dispatch._servers.copy(), int(homes._places["home"][0, 0])
-    servers["warm"] = True
-    monkeypatch.setattr(homes, "_move", lambda *move: moves.append(move))
-    for second in range(1, 300):
+    dispatch = rig.engine._dispatch
+    seating, home = dispatch.seating, int(dispatch.seating.places["home"][0, 0])
+    seating.servers["answered"] = True
+    for second in range(1, 267):
         rig.engine._editor.set_time(second)
-        homes.rebalance(servers, {handle_of("contract"): (10 * min(second, 200), 1.0)})
-        assert bool(moves) == (second >= 265)
-    assert moves[0] == (0, 0, 1 - home)
+        seating.hear(0, home, Stock(varint.pack(np.array([0, 10 * min(second, 200)]))), 1 << 30, second)
+        assert dispatch._homes.rebalance(second) == (second == 266)
+    assert seating.places["home"][0, 0] == 1 - home
 
 
 @pytest.mark.heavy

@@ -15,7 +15,7 @@ from enbanc.tuning import Tuning
 from tests.engine.rig import MadeUp, Rig
 from tests.engine.test_fairness import LAWYERS, LONG, SHORT
 
-NO_COPIES, ALL_COPIES = Tuning(copy_reading_s=1e-30), Tuning(copy_reading_s=1e30)
+NO_COPIES, ALL_COPIES = Tuning(keepers=0), Tuning()
 FOR_100 = 100 + DRAFTS
 
 

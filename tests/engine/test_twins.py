@@ -8,7 +8,6 @@ import pytest
 
 from enbanc.coordinator.placement import homes
 from enbanc.domain.settings import Settings
-from enbanc.wire.spans import Span
 from enbanc.wire.twins import RUN, records
 from enbanc.worker.cache import run_chores
 from enbanc.worker.scorer import Scorer
@@ -211,7 +210,7 @@ def test_with_few_sessions_both_score_and_so_each_reads_for_itself():
 def test_a_checked_session_is_read_by_both():
     rig = Linked()
     rig.step()
-    rig.engine._dispatch._homes._places["checked"] = True
+    rig.engine._dispatch.seating.places["checked"] = True
     rig.engine.want_batch()
     rig.rounds(10)
     assert min(rig.reads) >= SESSIONS * (PROMPT - 1) / 2 + 1
@@ -327,16 +326,15 @@ def test_a_window_goes_in_several_parcels_so_that_the_port_need_not_wait_for_ack
     assert max(first) <= sum(first) / 4
 
 
-def test_sessions_outside_the_span_come_into_it_without_being_read_again(monkeypatch):
+def test_a_crowded_servers_sessions_spread_over_the_cell_without_being_read_again(monkeypatch):
     """These models take no time, so a measured cost would be noise, and could make a server seem slow."""
     monkeypatch.setattr("enbanc.worker.meter._measure", lambda *_: (0.02, 10, 1e-8, True))
-    monkeypatch.setattr(MadeUp, "context", 600)
-    rig = Linked(6, max_tokens=300)
-    rig.engine.keep_to(Span(0, 1 / 6))
+    monkeypatch.setattr(MadeUp, "context", 700)
+    rig = Linked(6, max_tokens=450)
+    rig.engine.assign([{0: 1} | dict.fromkeys(range(1, 6), 0)] * 2)
     assert list(rig.rounds(20).values()) == [{0}] * SESSIONS
     read = sum(rig.reads)
-    rig.engine.keep_to(Span(2 / 6, 3 / 6))
-    rig.rounds(round(1.8 / STEP_S))
-    assert list(rig.rounds(6).values()) == [{2}] * SESSIONS
+    rig.rounds(round(2.5 / STEP_S))
+    assert [scorer.homes for scorer in rig.scorers[:6]] == pytest.approx([SESSIONS / 6] * 6, abs=1)
     assert sum(rig.reads) - read < SESSIONS * PROMPT / 4
     rig.assert_ends_right()

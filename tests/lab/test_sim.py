@@ -133,6 +133,17 @@ def test_a_sure_but_useless_drafter_costs_under_a_tenth(earlier, pass_ms, positi
     assert slowest() > 0.9 * slowest(draft_tokens=0)
 
 
+def test_a_large_cluster_is_played_as_cells_whose_servers_all_work_alike():
+    firm = Firm(rtt_ms=30, pass_ms=20, position_us=100, servers=6)
+    scenario = Scenario(Conditions((firm,)), Timing(1, 4, 0), coordinators=4, costs=FREE, draft_tokens=1)
+    world = World(scenario, certain(1), standin_tokenizer())
+    world.play(Same(96))
+    one, other = {frozenset(each.servers) for each in world.coordinators}
+    assert (len(one), len(other), one | other) == (3, 3, set(range(6)))
+    scored = [server.totals["scored"] for server in world.servers]
+    assert min(scored) > 0.75 * max(scored)
+
+
 class Contracts(Same):
     def requests(self, lane, last_output):
         yield Request(

@@ -11,8 +11,8 @@ from dataclasses import replace
 import pytest
 
 from enbanc.coordinator.placement import homes
+from enbanc.coordinator.placement.roles import Roles
 from enbanc.coordinator.trees import Editor
-from enbanc.decoding.arrays import Records
 from enbanc.forest.work import STAND_IN
 from tests.sabotage import builds
 from tests.simulation.schedules import (
@@ -90,20 +90,20 @@ def test_no_schedule_of_faults_changes_or_loses_a_token(first: int) -> None:
 
 
 @pytest.mark.heavy
-@pytest.mark.parametrize("token_s", [0, 1], ids=["copies", "homes alone"])
+@pytest.mark.parametrize("keepers", [3, 0], ids=["copies", "homes alone"])
 @pytest.mark.parametrize("first", range(3000, 4000, SHARD))
 def test_nor_does_any_when_servers_share_the_sessions(
-    monkeypatch: pytest.MonkeyPatch, first: int, token_s: float
+    monkeypatch: pytest.MonkeyPatch, first: int, keepers: int
 ) -> None:
     monkeypatch.setattr(homes, "FEWEST_SESSIONS", 1)
     review, shared = homes.Homes.review, []
 
-    def counted(self: homes.Homes, servers: Records) -> homes.Roles:
-        servers["token_s"], self._tuning = 100 * token_s, replace(self._tuning, copy_reading_s=1)
-        roles, sources = review(self, servers)
-        spared = (roles < STAND_IN) & servers["present"][:, :, None] & roles.any(axis=(0, 1))
+    def counted(self: homes.Homes) -> Roles:
+        self._tuning = replace(self._tuning, keepers=keepers)
+        roles, sources = review(self)
+        spared = (roles < STAND_IN) & self._seating.servers["present"][:, :, None] & roles.any(axis=(0, 1))
         shared.append(bool(spared.any()))
-        return homes.Roles(roles, sources)
+        return Roles(roles, sources)
 
     monkeypatch.setattr(homes.Homes, "review", counted)
     assert storms(range(first, first + SHARD))["tokens"] > SHARD
@@ -114,9 +114,9 @@ def twins(monkeypatch: pytest.MonkeyPatch) -> None:
     """With no copies, so that a session has only its home. To withhold a list is not to omit it."""
     review = homes.Homes.review
 
-    def without_copies(self: homes.Homes, servers: Records) -> homes.Roles:
-        servers["token_s"], self._tuning = 100, replace(self._tuning, copy_reading_s=1)
-        return review(self, servers)
+    def without_copies(self: homes.Homes) -> Roles:
+        self._tuning = replace(self._tuning, keepers=0)
+        return review(self)
 
     def evict(*_: object) -> None:
         raise AssertionError("an honest server was taken for faulty")

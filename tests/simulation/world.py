@@ -153,6 +153,7 @@ class World:
         self.now += self.random.choice([0.001, 0.01, 0.1])
         coordinator.engine.count_on([(server.firm, (cap, cap)) for server, cap in self.declared.items()])
         step = coordinator.engine.step(self.now)
+        coordinator.engine.check()
         connections = {connection.id: connection for connection in self.connections}
         for link, payload in step.sends:
             connections[link].down.append(payload)

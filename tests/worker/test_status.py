@@ -11,7 +11,7 @@ import pytest
 from enbanc.config import WorkerConfig
 from enbanc.coordinator.placement.cover import cover
 from enbanc.coordinator.placement.health import Health
-from enbanc.coordinator.placement.loads import SERVER
+from enbanc.coordinator.placement.servers import SERVER
 from enbanc.worker.status.local import NoAnswer, answer_locally, ask_locally
 from enbanc.worker.status.snapshot import stopping
 from enbanc.worker.status.timesheet import MARK_S, Timesheet

@@ -42,7 +42,7 @@ def simulate(
         Option("--set", help="NAME=VALUE, for a constant of tuning.py. Repeat it for several."),
     ] = None,
     coordinators: Annotated[int, Option(min=1, max=64)] = 6,
-    servers_per_firm: Annotated[int, Option(min=1, max=8)] = 1,
+    servers_per_firm: Annotated[int, Option(min=1, max=60)] = 1,
     outage: Annotated[
         str | None,
         Option(help="Servers to lose, as in kind=kill,at_s=30,away_s=8,firm=1,servers=1. Or kind=freeze."),

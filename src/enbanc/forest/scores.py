@@ -1,6 +1,6 @@
 """What a worker sends back: the lists of one pass, as columns.
 
-An answer is its head, its lists, any fine lists that were asked for since, and a checksum.
+An answer is its head, any stock, its lists, any fine lists that were asked for since, and a checksum.
 """
 
 import hashlib
@@ -19,12 +19,13 @@ from enbanc.decoding.codes import MAX_CODE, entry_token
 from enbanc.decoding.noise import mix
 from enbanc.forest import rice
 from enbanc.forest.errors import ProtocolError
+from enbanc.forest.stock import Stock
 from enbanc.forest.work import MAX_NODES, Count
 from enbanc.jit import inline_kernel, kernel, lean_kernel
 
-_HEAD = struct.Struct("<qq8sI?ffI??I")
-"""`Head`, and the size of the answer's own lists."""
-_SERIAL, _CHECKSUM = struct.Struct("<q"), struct.Struct("<I")
+_HEAD = struct.Struct("<qq8sIff???I")
+"""`Head`, with a flag for its stock, and the size of the answer's own lists."""
+_SERIAL, _SIZE, _CHECKSUM = struct.Struct("<q"), struct.Struct("<I"), struct.Struct("<I")
 
 SCORED, CAPPED, MODEL_FAILED = range(3)
 """A position's outcome. Unless it was scored, its list is empty."""
@@ -51,18 +52,16 @@ class Head(NamedTuple):
     model: bytes
     number: int
     """Counts this mirror's answers, so that a gap shows."""
-    warm: bool = True
-    """Whether the model has read every session that is under way, and so could take any of them over."""
     backlog_s: float = 0.0
     """The work that this pass left for later ones, over all coordinators. Exactly 0 if there is none."""
     token_s: float = 0.0
     """How much longer one more token makes a pass, or 0 until passes of enough sizes have been timed."""
-    elsewhere: int = 0
-    """How many of other coordinators' sessions have their home at this server."""
     leaving: bool = False
     """Whether the server is about to stop, and would have its sessions moved to the firm's others."""
     unproven: bool = False
     """Whether its lists still await a probe. The mirror's next answer comes only if that is passed."""
+    stock: Stock | None = None
+    """If what the server holds has changed."""
 
 
 class Columns(NamedTuple):
@@ -92,7 +91,7 @@ class _Packed(msgspec.Struct, array_like=True, gc=False):
     numbers: bytes
 
 
-_DECODER = msgspec.msgpack.Decoder(_Packed)
+_DECODER, _STOCK = msgspec.msgpack.Decoder(_Packed), msgspec.msgpack.Decoder(Stock)
 _Counts = tuple[int, int, int, int, int]
 _NONE = np.zeros(0, np.int64)
 NO_COLUMNS = Columns(_NONE, 0, _NONE, Lists(np.zeros(1, np.int64), _NONE, np.zeros(0)), np.zeros(0, REMARK))
@@ -265,8 +264,9 @@ def with_checksum(body: bytes) -> bytes:
 
 
 def encode(head: Head, columns: Columns) -> bytes:
-    lists = _encoded(columns)
-    return with_checksum(_HEAD.pack(*head, len(lists)) + lists)
+    lists, stock = _encoded(columns), msgspec.msgpack.encode(head.stock) if head.stock else b""
+    fixed = _HEAD.pack(*head[:-1], bool(stock), len(lists))
+    return with_checksum(fixed + (_SIZE.pack(len(stock)) + stock if stock else b"") + lists)
 
 
 def with_refinement(payload: bytes, refinement: Refinement) -> bytes:
@@ -282,15 +282,19 @@ def decode(payload: bytes) -> tuple[Head, Columns, Refinement | None]:
     if payload[-_CHECKSUM.size :] != _CHECKSUM.pack(zlib.crc32(body)):
         raise ProtocolError("an answer is damaged")
     try:
-        *fields, size = _HEAD.unpack_from(body)
-        if (end := _HEAD.size + size) > len(body):
+        *fields, has_stock, size = _HEAD.unpack_from(body)
+        start, stock = _HEAD.size, None
+        if has_stock:
+            start += _SIZE.size + _SIZE.unpack_from(body, start)[0]
+            stock = _STOCK.decode(body[_HEAD.size + _SIZE.size : start])
+        if (end := start + size) > len(body):
             raise ProtocolError(_MALFORMED)
-        columns = _decoded(body[_HEAD.size : end]) if size else NO_COLUMNS
+        columns = _decoded(body[start:end]) if size else NO_COLUMNS
         if end < len(body):
             refinement = Refinement(_SERIAL.unpack_from(body, end)[0], _decoded(body[end + _SERIAL.size :]))
     except (struct.error, msgspec.DecodeError, RecursionError, ValueError, IndexError) as error:
         raise ProtocolError(f"malformed scores: {error}") from None
-    head = Head._make(fields)
+    head = Head._make((*fields, stock))
     if not (0 <= head.backlog_s < math.inf and 0 <= head.token_s < math.inf):
         raise ProtocolError("an answer's times are not lengths of time")
     return head, columns, refinement

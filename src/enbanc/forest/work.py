@@ -7,11 +7,12 @@ import numpy as np
 from msgspec import Meta
 
 from enbanc.constraints.automaton import MAX_BYTES
-from enbanc.decoding.arrays import F64, I64
+from enbanc.decoding.arrays import F64, I64, U8
 from enbanc.decoding.blend import EXACT, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.forest import varint
 from enbanc.forest.errors import ProtocolError
+from enbanc.jit import kernel, lean_kernel
 
 ADD, ADVANCE, DROP, REFINE, CLOSE = range(5)
 """An edit is four numbers: its kind, the node that it acts on, and two more.
@@ -33,6 +34,13 @@ HOME      it scores the session
 """
 
 NO_SOURCE = 255
+
+
+@lean_kernel
+def works(role: int, source: int) -> bool:
+    """Whether a server reads or scores a session, and does not only take its states."""
+    return role > STANDBY or (role == STANDBY and source == NO_SOURCE)
+
 
 MAX_NAMED = 64
 FOLLOW_UPS = ((128, 4), (128, 16), (2048, 32), ((1 << 31) - 1, MAX_NAMED))
@@ -148,7 +156,7 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     awaited: bool = False
     """Whether the sender waits for an answer, even one with no lists."""
     urgencies: bytes = b""
-    """For each slot, the worth of serving it first; see `pack_urgencies`. Empty if all are equal."""
+    """For each slot that the server `works` on, the worth of serving it first. Empty if all are equal."""
     tags: list[Tagged] = []
     """Of the sessions that it opens, and of those that the mirror held if theirs have changed."""
     skipped: Annotated[int, Meta(ge=0)] = 0
@@ -175,10 +183,38 @@ def pack_urgencies(urgencies: F64) -> bytes:
     return np.minimum(codes, len(_URGENCIES) - 1).astype(np.uint8).tobytes()
 
 
-def unpack_urgencies(packed: bytes, slots: int) -> F64:
-    if packed and len(packed) != slots:
-        raise ProtocolError("the urgencies are not one for each slot")
-    return np.asarray(_URGENCIES[np.frombuffer(packed, np.uint8)]) if packed else np.ones(slots)
+def own_urgencies(packed: bytes, roles: bytes, sources: bytes) -> bytes:
+    """Of those for all slots, the ones for a server with these roles. It may have no sources."""
+    columns = (np.frombuffer(each, np.uint8) for each in (packed, roles, sources))
+    return _own(*columns).tobytes() if packed else b""
+
+
+def unpack_urgencies(packed: bytes, roles: U8, sources: U8) -> F64:
+    """By slot."""
+    if not packed:
+        return np.ones(len(roles))
+    urgencies, whole = _spread(np.frombuffer(packed, np.uint8), roles, sources)
+    if not whole:
+        raise ProtocolError("the urgencies are not one for each session")
+    return urgencies
+
+
+@kernel
+def _own(codes: U8, roles: U8, sources: U8) -> U8:
+    own, count = np.empty(len(roles), np.uint8), 0
+    for slot, role in enumerate(roles):
+        own[count] = codes[slot]
+        count += works(role, sources[slot] if len(sources) else NO_SOURCE)
+    return own[:count]
+
+
+@kernel
+def _spread(codes: U8, roles: U8, sources: U8) -> tuple[F64, bool]:
+    urgencies, count = np.ones(len(roles)), 0
+    for slot, role in enumerate(roles):
+        if works(role, sources[slot]):
+            urgencies[slot], count = _URGENCIES[codes[min(count, len(codes) - 1)]], count + 1
+    return urgencies, count == len(codes)
 
 
 _URGENCIES = 2 ** (np.arange(256) / 8 - 14)

@@ -115,8 +115,6 @@ class Load(msgspec.Struct, frozen=True, array_like=True):
     leaving: bool = False
     held: _Count = 0
     """The tokens of those sessions."""
-    ready: _Count = 0
-    """How many tokens it holds ready to score, if it parks the rest."""
     reading_s: _Seconds = 0.0
     """The reading of long texts that it has yet to do."""
     pair_s: _Seconds = 0.0

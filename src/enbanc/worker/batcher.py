@@ -38,13 +38,13 @@ def _left(nodes: I64, unread: I64, reads: I64, served: Flags, drafts: bool) -> i
 
 
 @kernel
-def _readers(unread: I64, new: Flags, reads: I64) -> tuple[I64, int]:
-    """The slots that are read, and how much that leaves unread of the sessions under way.
+def _readers(reads: I64) -> I64:
+    """The slots that are read.
 
     The longest come first, so that of sessions with one prompt the others can borrow all that is read.
     """
     slots = np.flatnonzero(reads)
-    return slots[np.argsort(-reads[slots], kind="mergesort")], ((unread - reads) * ~new).sum()
+    return slots[np.argsort(-reads[slots], kind="mergesort")]
 
 
 class Batcher:
@@ -135,12 +135,11 @@ class Batcher:
         for (feed, mirror), demand in zip(feeds.items(), demands, strict=True):
             part = slice(start, start := start + len(mirror.mine))
             if mirror.owes or demand.tokens:  # Even an empty answer shows life.
-                order, behind = _readers(demand.unread, demand.new, own := reads[part])
-                self._read(work, mirror, own, order.tolist())
+                own = reads[part]
+                self._read(work, mirror, own, _readers(own).tolist())
                 chosen, effort = mirror.claim(served[part], own, drafts=drafts)
                 work.add(effort)
-                warm = behind + demand.awaited_under_way <= reading / len(self._mirrors)
-                work.shares.append(self._share(feed, mirror, chosen, backlog_s, warm=bool(warm)))
+                work.shares.append(self._share(feed, mirror, chosen, backlog_s))
         self.only_probe_left = not backlog_s and any(share.head.unproven for share in work.shares)
         if (precedents := self._caches.read_precedents(max(work.tokens, 1))).tokens:
             work.read += int(precedents.tokens)
@@ -182,8 +181,7 @@ class Batcher:
         """Answer, with no lists, the coordinators that wait only for long reads."""
         for (feed, mirror), demand in zip(feeds.items(), demands, strict=True):
             if demand.tokens == demand.long_tokens and (demand.tokens or mirror.owes):
-                warm = not (demand.unread * ~demand.new).any() and not demand.awaited_under_way
-                work.shares.append(self._share(feed, mirror, _NO_NODES, _LEAST_TOKEN_S, warm=warm))
+                work.shares.append(self._share(feed, mirror, _NO_NODES, _LEAST_TOKEN_S))
 
     def _begin(self, work: Pass, now: float) -> Pass:
         self._running, work.chores = (work, now), self._caches.take_chores()
@@ -219,15 +217,9 @@ class Batcher:
                 self.meter.record(work.effort, lasted_s)
             self.meter.apportion(work.effort, lasted_s, writes=work.writes)
 
-    def _share(
-        self, feed: int, mirror: Mirror, chosen: tuple[I64, I64, I64], backlog_s: float, *, warm: bool
-    ) -> Share:
-        load = (
-            self.meter.sure_token_s,
-            sum(x.homes for x in self._mirrors.values()) - mirror.homes,
-            self.leaving,
-        )
+    def _share(self, feed: int, mirror: Mirror, chosen: tuple[I64, I64, I64], backlog_s: float) -> Share:
         unproven = self.probed and len(chosen[0]) > 0
-        head = Head(*mirror.next_head(unproven=unproven)[:4], warm, backlog_s, *load, unproven)
+        load = backlog_s, self.meter.sure_token_s, self.leaving
+        head = Head(*mirror.next_head(unproven=unproven)[:4], *load, unproven)
         questions = self._disclosure.questions(mirror.forest, chosen[0], mirror.model.vocabulary.size)
         return Share(feed, mirror, head, chosen, questions)

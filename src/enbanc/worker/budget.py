@@ -57,6 +57,8 @@ class Budget:
         self._demands.append(ready + allowance)
         reserved = reading * (queued > tuning.pile_up * reading)  # for the sessions under way
         budget = max(int(tuning.catch_up * statistics.median(self._demands)), reading, allowance + reserved)
+        if total - queued - ready > tuning.pile_up * reading:  # Drafts must not starve the reading of copies.
+            budget = max(budget, ready + reading)
         if queued == allowance and total <= budget:
             return unread, np.ones(len(nodes), np.bool_)
         prompts = unread * new

@@ -55,7 +55,6 @@ class Demands(NamedTuple):
     long_tokens: int
     awaited: int
     """The tokens that twins owe of the sessions that this server is to score."""
-    awaited_under_way: int
 
 
 @lean_kernel
@@ -72,10 +71,10 @@ def _needs_pass(node: np.void) -> bool:
 @kernel
 def _demands(
     nodes: Records, slots: Records, mine: Flags, waits: Flags, long: int
-) -> tuple[I64, I64, Flags, Flags, int, int, int, int]:
+) -> tuple[I64, I64, Flags, Flags, int, int, int]:
     unscored, unread = np.zeros(len(slots), np.int64), np.zeros(len(slots), np.int64)
     new, longs = np.empty(len(slots), np.bool_), np.zeros(len(slots), np.bool_)
-    apart = awaited = under_way = 0
+    apart = awaited = 0
     for node in nodes:
         if node["size"] and _needs_pass(node):
             slot = node["slot"]
@@ -84,11 +83,10 @@ def _demands(
         unread[index], new[index] = max(slot["size"] - 1 - slot["read"], 0), slot["opened"] > 0
         if waits[index]:
             unscored[index] = unread[index] = 0
-            owed = (slot["size"] - slot["read"]) * mine[index]
-            awaited, under_way = awaited + owed, under_way + owed * (not new[index])
+            awaited += (slot["size"] - slot["read"]) * mine[index]
         elif _is_long_read(slot, long):
             longs[index], apart = True, apart + unscored[index] + unread[index]
-    return unscored, unread, new, longs, unscored.sum() + unread.sum(), apart, awaited, under_way
+    return unscored, unread, new, longs, unscored.sum() + unread.sum(), apart, awaited
 
 
 @kernel
@@ -196,14 +194,18 @@ class Mirror:
         """Whether the coordinator waits for an answer, even if there is nothing to score."""
         return self._is_awaited or self._is_unrefined
 
+    def volunteer(self) -> None:
+        """Answer in the next pass, although nothing is asked."""
+        self._is_awaited, self.rests = True, False
+
     def follow(self, work: Work) -> None:
         """Make the coordinator's changes, which must be the next in order."""
         if work.serial != self._head.serial + 1 + work.skipped:
             raise ProtocolError(f"work {work.serial} came after work {self._head.serial}")
         self.forest.widen(work.nodes, work.slots)
-        self.urgencies = unpack_urgencies(work.urgencies, len(self.forest.slots))
         self.roles = roles = with_changes(self.roles, work.roles, len(self.forest.slots), HOME)
         self.sources = with_changes(self.sources, work.sources, len(roles), NO_SOURCE)
+        self.urgencies = unpack_urgencies(work.urgencies, roles, self.sources)
         if len(roles) > len(self.books):
             columns = self.books, self.waits, self.parked, self.clocks
             self.books, self.waits, self.parked, self.clocks = (grown(each, len(roles)) for each in columns)

@@ -452,7 +452,8 @@ class Worker:
         while True:
             self.caches.tick(time.monotonic())
             self.scorer.texts.tick(time.monotonic())
-            if self.caches.has_chores or self.scorer.batcher.lacks_room or self.summonses:
+            has_news = self.scorer.inventory.survey()
+            if has_news or self.caches.has_chores or self.scorer.batcher.lacks_room or self.summonses:
                 self.asked.set()
             await asyncio.sleep(until_tick(_REPORT_S))
             self._send_reports()

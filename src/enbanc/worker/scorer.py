@@ -22,6 +22,7 @@ from enbanc.worker.batcher import Batcher
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.gathering import Gathering
+from enbanc.worker.inventory import Inventory
 from enbanc.worker.mirror import Mirror
 from enbanc.worker.passes import Pass
 from enbanc.worker.seals import digest_of
@@ -50,6 +51,7 @@ class Scorer:
             self._texts_of, lambda feed, tags: self.caches.texts_like(self._models[feed], tags)
         )
         self.exchange = Exchange(self._mirrors, self._tuning)
+        self.inventory = Inventory(self._mirrors, self.caches, int(self._tuning.long_text))
         self._gathering = Gathering()
         disclosure = Disclosure(max_entries=max_entries, audits=audits, guided_entries=guided_entries)
         self.batcher = Batcher(self._mirrors, self.caches, disclosure, self._tuning)
@@ -71,14 +73,12 @@ class Scorer:
 
     @property
     def load(self) -> Load:
-        pools = (self.caches.pool(model.fingerprint) for model in self._models.values() if self.batcher.parks)
-        ready = min((pool.tokens for pool in pools if pool and pool.parking), default=0)
         held, reading_s = (
             sum(x.held for x in self._mirrors.values()),
             min(self.batcher.long_reads.backlog_s, 3600),
         )
         costs = self.batcher.meter.each_s.pairs, self.batcher.meter.diverted
-        return Load(self.homes, self.batcher.meter.sure_token_s, self.leaving, held, ready, reading_s, *costs)
+        return Load(self.homes, self.batcher.meter.sure_token_s, self.leaving, held, reading_s, *costs)
 
     @property
     def leaving(self) -> bool:
@@ -143,6 +143,7 @@ class Scorer:
         else:
             self._gathering.leave(feed)
         self.caches.follow(feed, mirror)
+        self.inventory.follow(feed, work)
 
     def linger(self, now: float) -> float:
         """How much longer to wait for coordinators before the next pass."""
@@ -162,6 +163,9 @@ class Scorer:
         idle: list[Mirror] = []
         if work := self.batcher.plan(now, idle):
             work.afterwards = self.exchange.give(now)
+            for at, share in enumerate(work.shares):
+                if stock := self.inventory.news(share.feed):
+                    work.shares[at] = share._replace(head=share.head._replace(stock=stock))
         else:
             self.caches.add_chores(self.exchange.give(now))
         for mirror in idle:
@@ -174,6 +178,7 @@ class Scorer:
 
     def _orphan(self, feed: int) -> None:
         self._gathering.leave(feed)
+        self.inventory.leave(feed)
         if mirror := self._mirrors.pop(feed, None):
             self.caches.orphan(mirror)
             for slot in np.flatnonzero(mirror.forest.slots["size"]).tolist():
@@ -198,9 +203,8 @@ def warm() -> None:
     Mirror(FlatModel(), 0, 0).ready(1)
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())
-    scorer.receive(
-        0, Work(0, 0, 1, 1, [forest.opening(0)], pack_edits(np.array([[REFINE, 0, 0, 0]]))).encode()
-    )
+    edits = pack_edits(np.array([[REFINE, 0, 0, 0]]))
+    scorer.receive(0, Work(0, 0, 1, 1, [forest.opening(0)], edits, urgencies=bytes(1)).encode())
     if work := scorer.next_pass():
         list(work.finish(work.run()))
         work.shares[0].mirror.fine_lists.take(forest.nodes, 0)

@@ -39,7 +39,6 @@ from enbanc.forest.work import Tagged
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Cover, Load
 from enbanc.wire.reuse import handle_of
-from enbanc.wire.spans import Span
 
 COUNTERS = (
     "tokens",
@@ -130,28 +129,20 @@ class Engine:
         """The firm for whose room sessions wait, if any do."""
         return self._admission.full_firm
 
-    @property
-    def span(self) -> Span:
-        """What `keep_to` was given, fitted to whole groups of servers."""
-        return self._dispatch.span
-
     def set_clock(self, offset_s: float) -> None:
         """Note what Unix time is ahead of `now`. The firms' turns keep in step with it."""
         self._policy.offset_s = offset_s
 
-    def keep_to(self, span: Span) -> None:
-        """Prefer the servers at these positions for new sessions."""
-        self._dispatch.keep_to(span)
+    def assign(self, shares: Sequence[Mapping[int, float]], positions: tuple[float, float] = (0, 1)) -> None:
+        """For each firm, the share of new sessions that each server of the cell, by number, is home to.
 
-    def assign(self, shares: Sequence[Mapping[int, float]]) -> None:
-        """For each firm, the share of new sessions that each server, by number, should be home to.
-
-        Only the ratios count. If none of a firm's attached servers has a share, they share equally.
+        In their order, the shares divide the range of `positions` of the keys that are sent here. If none of
+        the attached servers has a share, they share equally. One that is not listed gets nothing new.
         """
-        self._dispatch.assign(shares)
+        self._dispatch.assign(shares, positions)
 
     def uses(self, link: int) -> bool:
-        """Whether a server holds any open session."""
+        """Whether a server is the home or the copy of any session."""
         return self._dispatch.uses(link)
 
     def owed(self, slots: I64) -> Flags:
@@ -270,9 +261,11 @@ class Engine:
         if source := self._dispatch.source(link):
             source.quickest_s = quickest_s
 
-    def overhear(self, link: int, load: Load, unread: Unread | None = None) -> None:
-        """Note what a server reports."""
-        self._dispatch.overhear(link, load, unread or {})
+    def overhear(
+        self, link: int, load: Load, unread: Unread | None = None, working_at: float = -math.inf
+    ) -> None:
+        """Note what a server reports, and when it last said that it was in a long pass."""
+        self._dispatch.overhear(link, load, unread or {}, working_at)
 
     def note_twins(self, link: int, linked: Iterable[int]) -> None:
         """The twins that a server exchanges state with, and watches."""
@@ -349,6 +342,10 @@ class Engine:
         wake_at = min(send_at, self._drafts.report_at, self._dispatch.overdue_at, self.states.next_timeout)
         self._wake_at = wake_at = min(wake_at, self._dispatch.copies_at)
         return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
+
+    def check(self) -> None:
+        """Assert placement's invariants. Tests call it after each step."""
+        self._dispatch.seating.check()
 
     def owed_since(self, link: int) -> float | None:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
@@ -442,11 +439,8 @@ class Engine:
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
             own = handle_of(entry.session) if entry.has_waited else None
-            self._dispatch.admit(slot, entry.key if entry.tagged else own, room)
-            if entry.tagged:
-                self._dispatch.tag(slot, entry.tagged)
+            self._dispatch.admit(slot, entry.key if entry.tagged else own, entry.tagged, entry.servers, room)
             if entry.servers:  # It goes to its caches. If they are lost, it is read ahead of new prompts.
-                self._dispatch.recall(slot, entry.servers)
                 self._editor.opened.remove(slot)
                 self._dispatch.pressing, entry.servers = True, b""
             self._policy.admit(slot, entry.started, now)

@@ -16,6 +16,7 @@ from enbanc.domain.settings import Settings
 from enbanc.drafter.messages import GUESS, Cost, Guesses, Hello
 from enbanc.drafter.remote import Remote
 from enbanc.forest import scores, varint
+from enbanc.forest.stock import Stock
 from enbanc.forest.trees import Forest
 from enbanc.forest.work import Work
 from enbanc.memory import keep_freed_memory
@@ -40,15 +41,16 @@ def warm(second_drafter: bool = False) -> None:
         engine.open("warm", [1], 0, Settings(seed=0, max_tokens=4), 0)
         guided = Settings(seed=0, max_tokens=4, constraint=Constraint(automaton=ANYTHING))
         engine.open("guided", [1], 0, guided, 0)
-        ((_, payload),) = engine.step(0).sends
-        engine.receive(0, _first_answer(model, Work.decode(payload)), 0)
+        ((_, payload),) = engine.step(0.0).sends
+        engine.receive(0, _first_answer(model, Work.decode(payload)), 0.0)
         engine.owed_since(0)
-        engine.step(1)
+        engine.step(1.0)
         engine.attach(1, 0, 1, max_entries=64, audits=False)
+        engine.step(1.5)
         engine.detach(0)
-        engine.step(2)
+        engine.step(2.0)
         engine.close("warm")
-        engine.step(3)
+        engine.step(3.0)
 
 
 def _first_answer(model: FlatModel, snapshot: Work) -> bytes:
@@ -57,7 +59,9 @@ def _first_answer(model: FlatModel, snapshot: Work) -> bytes:
     forest.open(opening.slot, opening.root, opening.terms, varint.unpack(opening.prefix))
     root = np.array([opening.root])
     lists, remarks = model.score(forest.batch(root)), np.zeros(1, scores.REMARK)
-    head = scores.Head(snapshot.mirror or 0, snapshot.serial, scores.model_tag(model.fingerprint), 1)
+    head = scores.Head(
+        snapshot.mirror or 0, snapshot.serial, scores.model_tag(model.fingerprint), 1, stock=Stock(bytes(2))
+    )
     columns = scores.Columns(
         root, scores.seal_of(root, forest.nodes["digest"][root]), np.ones(1, np.int64), lists, remarks
     )

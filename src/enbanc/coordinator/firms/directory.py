@@ -63,9 +63,12 @@ class Directory:
                 server.cell = replace(server.cell, stale=True)
                 server.send(server.cell)
 
+    @property
+    def positions(self) -> tuple[float, float]:
+        return self.place.start, self.place.end
+
     def shares(self, firms: Sequence[str]) -> list[dict[int, float]]:
-        positions = self.place.start, self.place.end
-        return [self.table.shares(firm, self.cell, positions) if self._members else {} for firm in firms]
+        return [self.table.shares(firm, self.cell, self.positions) if self._members else {} for firm in firms]
 
     def part(self, firm: str, number: int) -> float:
         """How much of a server our cell has, on average. Each cell has an equal share of every firm."""

@@ -159,7 +159,7 @@ class Links:
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
         panel.expect(self.caps)
-        panel.engine.assign(self.directory.shares(panel.firms))
+        panel.engine.assign(self.directory.shares(panel.firms), self.directory.positions)
         heard = self.left_at | {ServerId(*name): server.heard_at for name, server in self.servers.items()}
         for name in sorted(heard, key=heard.__getitem__):
             panel.backdate(name.firm, heard[name])
@@ -172,7 +172,7 @@ class Links:
             self.expect(self._all_caps)
             self.on_change()
             for panel in self.panels.values():
-                panel.engine.assign(self.directory.shares(panel.firms))
+                panel.engine.assign(self.directory.shares(panel.firms), self.directory.positions)
 
     def expect(self, caps: dict[ServerId, Cap]) -> None:
         self._all_caps = caps
@@ -328,7 +328,7 @@ class Downlink(Channel[FromWorker]):
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.set_clock(time.time() - time.monotonic())
-                    panel.engine.overhear(seat, message.load, message.unread)
+                    panel.engine.overhear(seat, message.load, message.unread, self.working_at)
                     if panel.engine.may_leave(seat) and self._has_heirs():
                         self.send(MayLeave(lane))
                 self._sample()

@@ -12,13 +12,10 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 
-import numpy as np
-
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.room import Room
 from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
 from enbanc.coordinator.placement.tenancy import Place, Tenancy
-from enbanc.decoding.arrays import Flags
 from enbanc.wire.leases import DRAFTS
 
 LONG_LIST = 1024
@@ -166,7 +163,7 @@ class Admission:
         self.full_firm = full_firm
         self._ask_for(size, room, bulk=entry.bulk)
         freed = self._room().freed_by(self._yielding(), size)
-        self._clearing = _places(freed) - self.tenancy.leases.keys()
+        self._clearing = room.named(freed) - self.tenancy.leases.keys()
         room.borrow(self._clearing | self.tenancy.clearing)
         if room.full_firm(size) is None:  # It passes another lane's waiter.
             return True
@@ -176,7 +173,7 @@ class Admission:
     def _ask_for(self, size: int, room: Room, *, bulk: bool) -> None:
         """Of every firm, since one that has room now may give it away while another is making it."""
         queue = (*self._states[State.QUEUED].values(), *self._states[State.AWAITING_ROOM].values())
-        suitable = _places(room.suitable(size))
+        suitable = room.named(room.suitable(size))
         queued = sum(len(entry.tokens) + DRAFTS for entry in queue)
         self.tenancy.want(size + DRAFTS, queued, suitable, bulk=bulk)
 
@@ -196,10 +193,6 @@ class Admission:
         for entry in sorted(waiting, key=lambda entry: (not entry.is_interrupted, entry.order)):
             queues.setdefault(entry.user, deque()).append(entry)
         return queues
-
-
-def _places(servers: Flags) -> set[Place]:
-    return {(firm, server) for firm, server in np.argwhere(servers).tolist()}
 
 
 def _must_yield(entry: Entry) -> bool:

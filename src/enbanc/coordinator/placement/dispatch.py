@@ -8,26 +8,26 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
+from enbanc.coordinator.placement import roles
 from enbanc.coordinator.placement.carrier import Carrier
 from enbanc.coordinator.placement.cover import cover
 from enbanc.coordinator.placement.health import TRANSITIONS, Health, Sign
 from enbanc.coordinator.placement.homes import Homes
-from enbanc.coordinator.placement.loads import SERVER, fit_span
 from enbanc.coordinator.placement.mirrors import Contents, Order, Update, Updates
 from enbanc.coordinator.placement.outbox import Outbox, Payloads
 from enbanc.coordinator.placement.progress import Progress, Unread
 from enbanc.coordinator.placement.room import Room, is_limited
+from enbanc.coordinator.placement.seating import Kept, Seating, crowd_of
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.trees import Editor
 from enbanc.coordinator.verify.servers import Server
-from enbanc.decoding.arrays import F32, F64, I64, U8, Records
+from enbanc.decoding.arrays import F32, F64, U8, Flags
 from enbanc.forest.scores import Head
 from enbanc.forest.trees import NONE
-from enbanc.forest.work import ABSENT, NO_SOURCE, STAND_IN, STANDBY, Tagged
-from enbanc.jit import kernel
+from enbanc.forest.work import ABSENT, HOME, Tagged
 from enbanc.tuning import Tuning
+from enbanc.wire.leases import DRAFTS
 from enbanc.wire.link import Cover, Load
-from enbanc.wire.spans import Span
 
 _INSPECT_S = 0.2
 _OVERDUE_ANSWERS = 3
@@ -37,11 +37,24 @@ _HUNG_S = 3.0
 
 
 @dataclass(slots=True)
+class _Said:
+    """The last columns of `SERVER`."""
+
+    leaving: bool = False
+    token_s: float = 0.0
+    reading_s: float = 0.0
+    others_crowd: float = 0.0
+    others_unread: float = 0.0
+
+
+@dataclass(slots=True)
 class _Link:
     server: Server
     source: Source
     carrier: Carrier | None
     budget: float
+    column: int = NONE
+    """In its firm's row of the table."""
     twins: list[Server] = field(default_factory=list)
     """All the servers of its firm."""
     at_hand: list[Server] = field(default_factory=list)
@@ -56,16 +69,16 @@ class _Link:
     """Whether its mirror holds a session. If not it is sent nothing, and only its reports say its load."""
     works: bool = False
     """Whether it reads or scores any of them. If it only takes their states, it is asked for no answer."""
-    linked: int = 0
-    """As in `SERVER`."""
+    linked: frozenset[int] = frozenset()
+    """The numbers of the twins that it exchanges state with, and watches."""
     stalled_serial: int = 0
     """Of the first work since it last stalled."""
     heard_at: float | None = None
     """None until its snapshot has been sent."""
-    head: Head = field(default_factory=lambda: Head(0, 0, b"", 0, warm=False))
-    """Of its last answer, but with the load that it has last told."""
-    load: tuple[float, ...] = 0, 0, 0, 0
-    """The last columns of `SERVER`."""
+    working_at: float = -math.inf
+    """When it last reported that it was in a long pass."""
+    said: _Said = field(default_factory=_Said)
+    kept: Kept = field(default_factory=Kept)
     health: Health = Health.PROMPT
     silent_since: float = math.inf
     """A firm's only server is never overdue. This keeps a debt that has lasted as long, until it answers."""
@@ -79,19 +92,6 @@ class _Link:
         return self.health is Health.HUNG
 
 
-@kernel
-def _count_roles(roles: U8, sources: U8) -> I64:
-    """By firm and server, the sessions that it holds, those that it reads or scores, and those it scores."""
-    counts = np.zeros((3, roles.shape[0], roles.shape[1]), np.int64)
-    for firm, number in np.ndindex(roles.shape[:2]):
-        for slot, role in enumerate(roles[firm, number]):
-            if role:
-                counts[0, firm, number] += 1
-                counts[1, firm, number] += role > STANDBY or sources[firm, number, slot] == NO_SOURCE
-                counts[2, firm, number] += role >= STAND_IN
-    return counts
-
-
 class Dispatch:
     def __init__(self, editor: Editor, tuning: Tuning) -> None:
         self.sources: list[Source] = []
@@ -103,15 +103,15 @@ class Dispatch:
         self.pressing = False
         """Whether work must go now, whatever the policy says: a server is new or gone, or a session moved."""
         self.progress = Progress()
-        self._editor, self._tuning, self._homes = editor, tuning, Homes(editor, tuning)
+        self.seating = Seating(editor)
+        """`_enter` keeps its table of servers up to date with every change to a link."""
+        self._editor, self._tuning, self._homes = editor, tuning, Homes(self.seating, tuning)
         self._links: dict[int, _Link] = {}
-        self._numbered: dict[tuple[int, int], int] = {}
-        """The same by firm and number."""
+        self._rows: list[list[int]] = [[] for _ in self.seating.servers]
+        """The same by firm and column."""
         self._engaged: dict[int, _Link] = {}
-        """Those that hold sessions or are among the `sources`. With many servers most are not."""
-        self._servers: Records = np.zeros((editor.cells.shape[1], 1), SERVER)
-        """The links as kernels take them. `_enter` follows every change to one."""
-        self._shares: dict[int, Mapping[int, float]] = {}
+        """Those that hold sessions or are among the `sources`."""
+        self._shares: list[Mapping[int, float]] = [{} for _ in self._rows]
         self._tags: dict[int, Tagged] = {}
         self._retagged: set[int] = set()
         """By slot, and the slots whose tags have changed since the last work went."""
@@ -121,18 +121,17 @@ class Dispatch:
         self._now = self._inspected_at = -math.inf
 
     def attach(self, link: int, server: Server, carrier: Carrier | None, budget: float = math.inf) -> None:
-        if (lacking := server.server + 1 - self._servers.shape[1]) > 0:
-            self._servers = np.hstack((self._servers, np.zeros((len(self._servers), lacking), SERVER)))
         if former := self._links.get(link):
             self._retire(former)
-        self._links[link] = held = _Link(server, Source(server.firm), carrier, budget)
-        self._engaged[link], self._numbered[server.firm, server.server] = held, link
-        held.linked = former.linked if former else 0
+        self._links[link] = self._engaged[link] = held = _Link(server, Source(server.firm), carrier, budget)
+        if former:  # Its sessions stay, and it must say anew what it holds of them.
+            held.column, held.linked = former.column, former.linked
+            self.seating.texts[:, server.firm, held.column] = 0
+        else:
+            self._rows[server.firm].append(link)
         self.sources.append(held.source)
-        self._homes.note_arrival(server.firm, server.server)
-        self._enter(held)
-        self._regroup(server.firm)
-        self._debts, self.pressing = None, True
+        self._reseat(server.firm)
+        self.pressing = True
 
     def detach(self, link: int) -> None:
         if (gone := self._links.pop(link, None)) is None:
@@ -140,9 +139,17 @@ class Dispatch:
         self._retire(gone)
         self._engaged.pop(link, None)
         self.progress.hear(link, gone.server.firm, {})
-        self._regroup(gone.server.firm)
+        self._rows[gone.server.firm].remove(link)
+        self._reseat(gone.server.firm)
         self.pressing |= len(gone.twins) > 1
         self._ask_lesser_twins(gone.server)
+
+    def assign(self, shares: Sequence[Mapping[int, float]], positions: tuple[float, float]) -> None:
+        self._homes.positions = positions
+        for firm, own in enumerate(shares):
+            if list(own.items()) != list(self._shares[firm].items()):
+                self._shares[firm] = dict(own)
+                self._reseat(firm)
 
     @property
     def connected(self) -> list[Server]:
@@ -161,65 +168,58 @@ class Dispatch:
             held.budget, self.pressing = budget, True
             self._enter(held)
 
-    def overhear(self, link: int, load: Load, unread: Unread) -> None:
-        """The answers of a server that works for us are fresher, and do not count those."""
+    def overhear(self, link: int, load: Load, unread: Unread, working_at: float) -> None:
+        """The answers of a server that works for us are fresher than its reports."""
         if not (held := self._links.get(link)):
             return
-        if load.leaving or not held.works:
-            told = held.head if held.works else held.head._replace(elsewhere=load.homes, token_s=load.token_s)
-            held.head = told._replace(leaving=load.leaving)
-        held.load = load.held, load.ready, load.reading_s, load.pair_s
-        held.source.pair_s, held.source.diverted = load.pair_s, load.diverted
+        said, source, seating = held.said, held.source, self.seating
+        if not held.works:
+            said.leaving, said.token_s = load.leaving, load.token_s
+        ours = seating.slots["size"][seating.texts["role"][:, held.server.firm, held.column] == HOME]
+        source.elsewhere = max(load.homes - len(ours), 0)
+        tokens = max(load.held - int(ours.sum()) - DRAFTS * load.homes, 0)
+        said.others_crowd = crowd_of(source.elsewhere, tokens, self._tuning.long_text)
+        said.leaving, said.reading_s = said.leaving or load.leaving, load.reading_s
+        source.pair_s, source.diverted, held.working_at = load.pair_s, load.diverted, working_at
         self.progress.hear(link, held.server.firm, unread)
         self._enter(held)
 
     def note_twins(self, link: int, linked: Iterable[int]) -> None:
         if held := self._links.get(link):
-            held.linked = sum(1 << number for number in linked)
-            self._enter(held)
+            held.linked = frozenset(linked)
+            self.seating.linked[held.server.firm, held.column] = self._among(held.server.firm, held.linked)
 
     def alarm(self, link: int, twin: int) -> bool:
         """A server says that its twin is frozen. Returns whether that is news."""
-        held = self._links.get(self._numbered.get((self._links[link].server.firm, twin), NONE))
-        return held is not None and held.works and self._note(held, Sign.ALARM)
+        row = self._row(self._links[link].server.firm)
+        return any(held.server.server == twin and held.works and self._note(held, Sign.ALARM) for held in row)
 
     def uses(self, link: int) -> bool:
-        return self._links[link].holds
+        held = self._links.get(link)
+        return held is not None and self._homes.uses(held.server.firm, held.column)
 
     def may_leave(self, link: int) -> bool:
         held = self._links[link]
-        server = held.server
-        return held.head.leaving and self._homes.may_leave(server.firm, server.server, self._servers)
+        return held.said.leaving and self._homes.may_leave(held.server.firm, held.column)
 
     def cover(self, link: int, silent: list[int]) -> Cover:
-        server = self._links[link].server
-        return cover(self._servers[server.firm], server.server, self.room().used_at(server.firm), silent)
-
-    def keep_to(self, span: Span) -> None:
-        self._homes.span = span
-
-    def assign(self, shares: Sequence[Mapping[int, float]]) -> None:
-        self._shares = dict(enumerate(shares))
-        for held in self._links.values():
-            self._enter(held)
-
-    @property
-    def span(self) -> Span:
-        return fit_span(self._servers, self._homes.span)
+        firm, column = self._links[link].server.firm, self._links[link].column
+        columns = np.flatnonzero(self._among(firm, silent)).tolist()
+        return cover(self.seating.servers[firm], column, self.room().used_at(firm), columns)
 
     @property
     def is_limited(self) -> bool:
-        return is_limited(self._servers)
+        return is_limited(self.seating.servers)
 
     def room(self) -> Room:
-        return self._homes.room(self._servers)
+        return self._homes.room()
 
-    def admit(self, slot: int, tag: int | None, room: Room) -> None:
+    def admit(self, slot: int, key: int | None, tagged: Tagged | None, last: bytes, room: Room) -> None:
+        """Sessions with one `key` prefer the same homes. `last` has the servers of its last token, if any."""
         self._tags.pop(slot, None)
-        self._homes.place(slot, tag, room)
-
-    def recall(self, slot: int, servers: bytes) -> None:
-        self._homes.recall(slot, servers)
+        self._homes.place(slot, key, tagged.tags if tagged else (), last, room)
+        if tagged:
+            self.tag(slot, tagged)
 
     def tag(self, slot: int, tagged: Tagged) -> None:
         self._tags[slot] = tagged
@@ -227,33 +227,39 @@ class Dispatch:
 
     def hear(self, link: int, head: Head, now: float) -> None:
         held, self._heard = self._links[link], True
-        if head.number == 1 and not head.token_s:  # It has timed no passes yet.
-            self._homes.note_restart(held.server.firm, held.server.server)
         held.source.lag.answered(head, now)
-        held.source.serial, held.head, self._debts = head.serial, head, None
+        held.source.serial, self._debts = head.serial, None
+        held.said.leaving, held.said.token_s = head.leaving, head.token_s
+        if stock := head.stock:
+            held.said.others_unread = stock.unread
+            self.seating.hear(held.server.firm, held.column, stock, head.serial, now)
+        if head.number == 1 or (stock and any(stock.orphans.values())):
+            self._homes.note_arrival()
+            self._inspected_at = -math.inf
         held.silent_since = math.inf
         if held.heard_at is not None:
             held.heard_at = now
-        if head.warm and head.serial >= held.stalled_serial:
+        if head.serial >= held.stalled_serial:
             self._note(held, Sign.WOKE)
         self._enter(held)
 
     def refer(self, link: int, slots: Iterable[int]) -> None:
         """A twin that discloses more may be allowed to give what this server still owes for these."""
         held = self._links[link]
+        at_hand = self._among(held.server.firm, [each.server for each in held.at_hand])
         for slot in slots:
-            self._homes.refer(slot, held.server.firm, held.at_hand)
+            self._homes.refer(slot, held.server.firm, at_hand)
 
     def avoid(self, slot: int, firm: int, failed: Container[int]) -> Literal["best", "lesser", "none"]:
         """Keep a session at the most generous of the firm's servers that have not failed."""
-        links = [held for held in self._links.values() if held.server.firm == firm]
+        links = self._row(firm)
         servers = [held.server for held in links if not held.hung] or [held.server for held in links]
         audit = self._editor.forest.slots[slot]["audit"]
         caps = {each.server: each.caps[audit] for each in servers}
         if not (most := max((cap for number, cap in caps.items() if number not in failed), default=0)):
             return "none" if servers else "best"
         left = [number for number, cap in caps.items() if cap == most and number not in failed]
-        self.pressing |= self._homes.confine(slot, firm, left)
+        self.pressing |= self._homes.confine(slot, firm, self._among(firm, left))
         return "best" if most == max(caps.values()) else "lesser"
 
     def owed_since(self, link: int) -> float | None:
@@ -262,9 +268,9 @@ class Dispatch:
         An overdue or silent one still owes what it was asked, even if its sessions have since left it.
         """
         if self._debts is None:
-            self._debts = self._homes.debts(self._servers)[0]
+            self._debts = self._homes.debts()[0]
         held = self._links[link]
-        asked_at = min(self._debts.item(held.server.firm, held.server.server), held.silent_since)
+        asked_at = min(self._debts.item(held.server.firm, held.column), held.silent_since)
         asked_at = min(asked_at, held.source.lag.oldest[1]) if held.overdue else asked_at
         return None if asked_at == math.inf or held.heard_at is None else max(asked_at, held.heard_at)
 
@@ -281,19 +287,20 @@ class Dispatch:
         self._now, self._debts = now, None
         due = now >= self.inspect_at
         if self.pressing or due:  # before admission, which counts the room that the homes take
-            self.pressing |= self._homes.replace_lost(self._servers)
+            self.pressing |= self._homes.settle()
         if not due:
             if self._heard and all(source.lag.oldest[1] == math.inf for source in self.sources):
                 self._time_all(now)  # Nothing is in flight, so the alarm is all that may wake the engine.
             return []
-        self._inspected_at, servers = now, self._servers
-        self._debts, omitted = self._homes.debts(servers)
+        self._inspected_at = now
+        self._debts, omitted = self._homes.debts()
         self.pressing |= bool(len(omitted))
-        lost = [(slot, firm) for slot, firm in omitted.tolist() if not self._homes.evict(slot, firm, servers)]
+        lost = [(slot, firm) for slot, firm in omitted.tolist() if not self._homes.evict(slot, firm)]
         self._note_silences(now)
         self._time_all(now)
-        if servers.shape[1] > 1:
-            self._homes.rebalance(servers, self.progress.texts())
+        if self._has_twins:
+            self.pressing |= self._homes.settle()  # for those that have just become overdue
+            self.pressing |= self._homes.rebalance(now)
         return lost
 
     def send(self, urgencies: bytes, worth: F32, *, awaited: bool) -> list[tuple[int, bytes]]:
@@ -301,24 +308,24 @@ class Dispatch:
         editor, self._debts = self._editor, None
         for held in list(self._engaged.values()):
             self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
-        roles, sources = self._homes.review(self._servers)
+        cast = self._homes.review()
         updates, compared = Updates(editor, worth, self._tags, self._retagged), self._homes.compared()
-        holding, working, scoring = (counts := _count_roles(roles, sources)).tolist()
-        for firm, number in np.argwhere(counts[0]).tolist():
-            if (link := self._numbered[firm, number]) in self._links:
-                self._engaged[link] = self._links[link]
+        holding, working, scoring = (counts := roles.count(*cast)).tolist()
+        for firm, column in np.argwhere(counts[0]).tolist():
+            link = self._rows[firm][column]
+            self._engaged[link] = self._links[link]
         due, changed, self.pressing = [], self.pressing or editor.changed, False
         for link, held in self._engaged.items():
-            firm, number = held.server.firm, held.server.server
-            if (holds := holding[firm][number] > 0) or held.holds or held.heard_at is None:
-                told = sources[firm, number].tobytes() if held.linked else b""
-                update = self._update(
-                    held,
-                    updates,
-                    Order(roles[firm, number].tobytes(), held.source.price, told, compared[firm]),
+            firm, column = held.server.firm, held.column
+            if (holds := holding[firm][column] > 0) or held.holds or held.heard_at is None:
+                own, told = (
+                    cast.roles[firm, column],
+                    cast.sources[firm, column].tobytes() if held.linked else b"",
                 )
+                order = Order(own.tobytes(), held.source.price, told, compared[firm])
+                update = self._update(held, updates, order, own)
                 changed = changed or held.roles != (update.order.roles, told) or not update.is_empty
-                due.append((not working[firm][number], -(held.source.quickest_s or 0), link, update, holds))
+                due.append((not working[firm][column], -(held.source.quickest_s or 0), link, update, holds))
         if not changed:
             return []
         sends: list[tuple[int, bytes]] = []
@@ -328,8 +335,7 @@ class Dispatch:
             mirror = held.server.mirror if held.heard_at is None else None
             # A stalled or silent server is left a question, so that it stays in debt until it shows life.
             doubted = held.health >= Health.STALLED or held.silent_since < math.inf
-            needed = holds and not (rests and held.head.warm)
-            asks = (awaited and needed) or (doubted and held.source.lag.oldest[1] == math.inf)
+            asks = (awaited and not rests) or (doubted and held.source.lag.oldest[1] == math.inf)
             held.outbox.waiting.append(update)
             if rests and holds and not (held.works or asks or update.work.opens or mirror is not None):
                 self.copies_at = min(self.copies_at, self._now + self._tuning.copies_every_s)
@@ -342,6 +348,7 @@ class Dispatch:
             held.holds, held.works = holds, not rests
             if asks:
                 held.source.lag.asked(editor.serial, self._now)
+        roles.note_sent(self.seating.texts, *cast, editor.serial)
         self._apportion(scoring)
         self._retagged.clear()
         editor.flush()
@@ -352,8 +359,8 @@ class Dispatch:
         self.copies_at = math.inf
         return [(link, each) for link, held in self._links.items() for each in held.outbox.empty(payloads)]
 
-    def _update(self, held: _Link, updates: Updates, order: Order) -> Update:
-        """A session whose text is still on its way is left out."""
+    def _update(self, held: _Link, updates: Updates, order: Order, own: U8) -> Update:
+        """A session whose text is still on its way is left out, also of `own`, the roles of the order."""
         update = updates.of(held.contents, order)
         opens, carrier = update.work.opens, held.carrier
         if carrier is None or not (opens or carrier.is_busy):
@@ -361,15 +368,13 @@ class Dispatch:
         tags = {
             x.slot: tagged
             for x in opens
-            if self._homes.is_long(x.slot) and (tagged := self._tags.get(x.slot))
+            if self.seating.sessions[x.slot]["long"] and (tagged := self._tags.get(x.slot))
         }
         if (ready := carrier.sift(opens, order.roles, tags)) == opens:
             return update
         if unsent := list({each.slot for each in opens} - {each.slot for each in ready}):
-            self._homes.await_texts(unsent, held.server.firm, held.server.server)
-            roles = np.frombuffer(order.roles, np.uint8).copy()
-            roles[unsent] = ABSENT
-            update = updates.of(held.contents, order._replace(roles=roles.tobytes()))
+            own[unsent] = ABSENT
+            update = updates.of(held.contents, order._replace(roles=own.tobytes()))
         return update._replace(work=replace(update.work, opens=ready))
 
     def _apportion(self, scoring: list[list[int]]) -> None:
@@ -379,12 +384,12 @@ class Dispatch:
         self.sources.clear()
         for link, held in sorted(self._engaged.items()):
             source = held.source
-            source.part = scoring[held.server.firm][held.server.server] / sessions
+            source.part = scoring[held.server.firm][held.column] / sessions
             if held.works or source.late or source.lag.oldest[1] < math.inf:
                 self.sources.append(source)
             elif not held.holds:
                 del self._engaged[link]
-        if self._servers.shape[1] > 1:
+        if self._has_twins:
             self.overdue_at = min(self.overdue_at, self._now + self._tuning.overdue_server_s)
 
     def _note_silences(self, now: float) -> None:
@@ -395,21 +400,21 @@ class Dispatch:
 
     def _time_all(self, now: float) -> None:
         self.overdue_at, self._heard = math.inf, False
-        for link, held in list(self._links.items()) if self._servers.shape[1] > 1 else ():
+        for link, held in list(self._links.items()) if self._has_twins else ():
             owing = held.works or held.overdue or held.source.lag.oldest[1] < math.inf
             if owing and held is self._links[link]:
                 self._time(link, held, now)
 
     def _time(self, link: int, held: _Link, now: float) -> None:
-        """Find whether a server is overdue, or else when it will be."""
+        """Find whether a server is overdue, or else when it will be. In a long pass it has only stalled."""
         owed_since, lag = self.owed_since(link), held.source.lag
         since = min(lag.oldest[1], math.inf if owed_since is None else owed_since)
-        if now >= (due_at := self._due_at(held, since)) and not held.overdue:
-            due_at += self._recovery_s(held)
-        if now < due_at:
-            self.overdue_at = min(self.overdue_at, due_at)
-        self._note(held, Sign.DEADLINE if now >= due_at else Sign.NOT_DUE)
-        if now >= due_at + _HUNG_S:
+        due_at = self._due_at(held, since)
+        silent_at = max(due_at, held.working_at + self._tuning.overdue_server_s)
+        if now < silent_at:
+            self.overdue_at = min(self.overdue_at, due_at if now < due_at else silent_at)
+        self._note(held, Sign.DEADLINE if now >= silent_at else Sign.ALARM if now >= due_at else Sign.NOT_DUE)
+        if now >= silent_at + _HUNG_S:
             self._note(held, Sign.LAST_DEADLINE)
 
     def _note(self, held: _Link, sign: Sign) -> bool:
@@ -429,7 +434,7 @@ class Dispatch:
 
     def _ask_lesser_twins(self, lost: Server) -> None:
         """A twin that discloses less could not answer for the firm until now, so it is asked again."""
-        for link, twin in list(self._links.items()):
+        for link, twin in [(link, self._links[link]) for link in self._rows[lost.firm]]:
             if any(twin.server.outranked([lost])):
                 self.attach(link, twin.server.afresh(), twin.carrier, twin.budget)
 
@@ -439,33 +444,50 @@ class Dispatch:
         least_s = self._tuning.overdue_server_s * (1 + held.source.diverted)  # Long texts are dear to move.
         return since + max(least_s, _OVERDUE_ANSWERS * held.source.lag.answer_s)
 
-    def _recovery_s(self, held: _Link) -> float:
-        """How much longer a server gets while its firm reads a lost one's sessions, ours or others'.
+    @property
+    def _has_twins(self) -> bool:
+        return bool(self.seating.servers.shape[1] > 1)
 
-        Its passes are then long, its twins could not stand in soon, and a false alarm adds to the reading.
-        """
-        own_s = held.head.backlog_s * (held.head.backlog_s > self._tuning.read_s)
-        twins = (x for x in self._links.values() if x.server.firm == held.server.firm and x.holds)
-        overdue_s = self._tuning.overdue_server_s
-        return max(
-            [own_s, *(overdue_s if x.overdue else x.head.backlog_s * (not x.head.warm) for x in twins)]
-        )
+    def _row(self, firm: int) -> list[_Link]:
+        return [self._links[link] for link in self._rows[firm]]
+
+    def _among(self, firm: int, numbers: Container[int]) -> Flags:
+        """By column, whether the firm's server has one of these numbers."""
+        found = np.zeros(self.seating.servers.shape[1], np.bool_)
+        found[: len(self._rows[firm])] = [held.server.server in numbers for held in self._row(firm)]
+        return found
 
     def _enter(self, held: _Link) -> None:
-        server, head = held.server, held.head
-        row = True, head.warm, held.health, head.leaving, head.serial, *held.source.lag.done, head.elsewhere
-        more = head.token_s, server.caps, held.budget, held.linked, True
-        share = self._shares.get(server.firm, {}).get(server.server, 0)
-        self._servers[server.firm, server.server] = *row, *more, share, *held.load
+        server, said, shares = held.server, held.said, self._shares[held.server.firm]
+        place = bool(shares) and server.server not in shares, shares.get(server.server, 0), held.budget
+        state = held.health, server.answers > 0, *held.source.lag.done
+        load = said.leaving, said.token_s, said.reading_s, said.others_crowd, said.others_unread
+        self.seating.servers[server.firm, held.column] = (
+            True,
+            server.server,
+            server.caps,
+            *place,
+            *state,
+            *load,
+        )
 
     def _retire(self, held: _Link) -> None:
-        self._servers[held.server.firm, held.server.server] = 0
-        self._servers["known"][held.server.firm, held.server.server] = True
         self.sources[:] = [source for source in self.sources if source is not held.source]
 
+    def _reseat(self, firm: int) -> None:
+        """The columns are in the order of the shares, which positions follow, and then of the numbers."""
+        ranks = {number: rank - len(self._shares[firm]) for rank, number in enumerate(self._shares[firm])}
+        self._rows[firm].sort(key=lambda link: ranks.get(number := self._links[link].server.server, number))
+        row, self._debts = self._row(firm), None
+        self.seating.reseat(firm, [held.column for held in row], [held.kept for held in row])
+        for column, held in enumerate(row):
+            held.column = column
+            self._enter(held)
+            self.seating.linked[firm, column] = self._among(firm, held.linked)
+        self._regroup(firm)
+
     def _regroup(self, firm: int) -> None:
-        links = [held for held in self._links.values() if held.server.firm == firm]
-        for held in links:
+        for held in (links := self._row(firm)):
             held.twins = [twin.server for twin in links]
             held.at_hand = [twin.server for twin in links if twin is held or not twin.hung]
             held.unlike = list({twin.caps: twin for twin in held.at_hand}.values())

@@ -4,8 +4,8 @@
 | --- | --- | --- | --- |
 | Prompt | Has answered every batch that has settled | It scores its own sessions | |
 | Late | Has not | Copies that cannot watch it stand in | It catches up |
-| Stalled | Has missed a beat to a twin, or was overdue | All its copies stand in | It catches up |
-| Overdue | Has owed an answer for so long that it may be frozen | It also gets no new session | It answers |
+| Stalled | Has missed a beat, is in a long pass, or was overdue | All its copies stand in | It catches up |
+| Overdue | Has owed an answer in silence, and may be frozen | It also gets no new session | It answers |
 | Hung | Has been overdue for long | Twins with lower caps also answer for the firm | It answers |
 
 Each state implies the measures of those above it, so kernels compare them. A server can disconnect in any.
@@ -28,9 +28,9 @@ class Sign(Enum):
     CAUGHT_UP = auto()
     ALARM = auto()
     WOKE = auto()
-    """It has answered work that was sent since, and has read all its sessions."""
+    """It has answered work that was sent since."""
     DEADLINE = auto()
-    """Its oldest debt is due."""
+    """Its oldest debt is due, and it has not lately said that it is in a long pass."""
     LAST_DEADLINE = auto()
     NOT_DUE = auto()
     """It has paid that debt."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from enbanc.coordinator.placement.mirrors import Update
 from enbanc.forest.changes import pack_changes, pack_edits
-from enbanc.forest.work import HOME, NO_SOURCE
+from enbanc.forest.work import HOME, NO_SOURCE, own_urgencies
 
 Payloads = dict[tuple[object, ...], tuple[bytes, list[Update]]]
 """Those of one sending, so that servers with the same work share them. Each keeps its parts' ids in use."""
@@ -46,7 +46,7 @@ class Outbox:
                     ),
                     roles=pack_changes(self._roles, order.roles, HOME),
                     awaited=asks and ends,
-                    urgencies=urgencies * ends,
+                    urgencies=own_urgencies(urgencies * ends, order.roles, order.sources),
                     tags=first.tags,
                     guides=first.guides,
                     skipped=skipped,

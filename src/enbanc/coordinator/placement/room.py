@@ -13,7 +13,7 @@ from typing import Self
 
 import numpy as np
 
-from enbanc.coordinator.placement.loads import Loads, costs, is_overdue
+from enbanc.coordinator.placement.servers import is_overdue, willing
 from enbanc.coordinator.placement.tenancy import Place
 from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.forest.trees import NONE
@@ -21,7 +21,7 @@ from enbanc.forest.work import ABSENT, NO_SOURCE
 from enbanc.jit import kernel, lean_kernel
 from enbanc.wire.leases import DRAFTS, FILL, Lease
 
-__all__ = ["DRAFTS", "FILL", "Room", "is_limited", "spare_room", "trim_copies"]
+__all__ = ["DRAFTS", "FILL", "Room", "is_limited", "trim_copies"]
 
 
 def is_limited(servers: Records) -> bool:
@@ -56,18 +56,13 @@ def _trim(takes: I64, places: Records, former: I64, servers: Records, roles: U8,
             copy = places[slot, firm]["copy"]
             if takes[slot] and copy != NONE and (copy != former[slot, firm]) == new:
                 place, server = places[slot, firm], servers[firm, copy]
-                only_text = not new and place["since"] > 0 and place["proven"] <= place["since"]
+                only_text = not new and place["copy_leads"]
                 fits = used[firm, copy] + takes[slot] <= (FILL if new else 1) * server["budget"]
                 if fits or (only_text and _can_keep(server, used[firm, copy])):
                     used[firm, copy] += takes[slot]
                 else:
                     places[slot, firm]["copy"], roles[firm, copy, slot] = NONE, ABSENT
                     sources[firm, :, slot] = NO_SOURCE
-
-
-def spare_room(slots: Records, places: Records, servers: Records) -> F64:
-    """The part of each server's budget that its homes leave."""
-    return np.asarray(servers["budget"] - _used(_takes(slots), places, servers))
 
 
 def trim_copies(
@@ -80,11 +75,11 @@ def trim_copies(
 class Room:
     """What the homes take at each server, at one moment. A size is a prompt plus the output so far."""
 
-    def __init__(self, slots: Records, places: Records, servers: Records, loads: Loads) -> None:
-        self.servers, self.is_limited, self.ours = servers, is_limited(servers), loads.ours
-        self._slots, self._places, self._loads = slots, places, loads
+    def __init__(self, slots: Records, places: Records, servers: Records) -> None:
+        self.servers, self.is_limited = servers, is_limited(servers)
+        self._slots, self._places = slots, places
         self._used = _used(_takes(slots), places, servers) if self.is_limited else np.zeros(servers.shape)
-        self._willing = costs(servers) < np.inf
+        self._willing = willing(servers)
         self._budgets = np.where(servers["present"], servers["budget"], np.inf)
         self._offered = np.where(self._willing, self._budgets, 0)
         self._openings = FILL * self._budgets
@@ -93,7 +88,7 @@ class Room:
 
     def under(self, leases: Mapping[Place, Lease | None]) -> Self:
         """Go by these leases. Any other server's budget is all that it has, and all ours."""
-        for at, lease in leases.items():
+        for at, lease in ((self._at(place), lease) for place, lease in leases.items()):
             terms = (lease.opening, lease.ceiling, lease.whole) if lease else (0, np.inf, self._wholes[at])
             self._openings[at], self._ceilings[at], self._wholes[at] = terms
             self._loans[at] = lease.loan if lease and lease.pressed else 0
@@ -102,7 +97,7 @@ class Room:
 
     def keep_to_bulk(self, leases: Mapping[Place, Lease | None]) -> None:
         """Offer from now on only what these leases leave to bulk work."""
-        for at, lease in leases.items():
+        for at, lease in ((self._at(place), lease) for place, lease in leases.items()):
             if lease and lease.bulk_opening is not None:
                 self._loans[at] = min(lease.loan, self._openings[at])
                 self._openings[at] = min(lease.bulk_opening, self._openings[at])
@@ -122,7 +117,10 @@ class Room:
         return np.asarray(self.suitable(size) & (alone | (used + size + DRAFTS <= self._openings)))
 
     def homes(self, slot: int) -> set[Place]:
-        return set(enumerate(self._places["home"][slot].tolist()))
+        return self.named(self._places["home"][slot, :, None] == np.arange(self.servers.shape[1]))
+
+    def named(self, flags: Flags) -> set[Place]:
+        return {(firm, int(self.servers["number"][firm, at])) for firm, at in np.argwhere(flags).tolist()}
 
     def used_without(self, slots: Sequence[int]) -> F64:
         (takes := _takes(self._slots))[list(slots)] = 0
@@ -136,7 +134,7 @@ class Room:
     def borrow(self, clearing: Iterable[Place]) -> None:
         """Offer the leases' loans too, but nothing where room is being made for a waiter."""
         self._openings = np.maximum(self._openings, self._loans)
-        for at in clearing:
+        for at in map(self._at, clearing):
             self._openings[at] = 0
 
     def keep_for(self, size: int) -> None:
@@ -150,16 +148,9 @@ class Room:
         full = self._willing.any(axis=1) & ~self.takers(size).any(axis=1)
         return int(np.where(full, self._offered.sum(axis=1), np.inf).argmin()) if full.any() else None
 
-    def choose(
-        self, size: int, position: float, loyalty: float, wanted: Sequence[I64], *, roams: bool
-    ) -> I64:
-        """The first of the `wanted` homes that is a taker, or else as `Loads.choose`. The room is taken."""
-        homes = self._loads.choose(position, loyalty, takers := self.takers(size), roams=roams)
-        for each in reversed(wanted):
-            homes = np.where((each != NONE) & takers[np.arange(len(each)), each], each, homes)
+    def take(self, homes: I64, size: int) -> None:
         if self.is_limited:
             self._used[_at(homes)] += size + DRAFTS
-        return homes
 
     def used_at(self, firm: int) -> F64:
         return np.asarray(self._used[firm])
@@ -175,6 +166,9 @@ class Room:
         if crowded := bool((self._used[at] > most).any()):
             self._used[at] -= taken
         return crowded
+
+    def _at(self, place: Place) -> tuple[int, int]:
+        return place[0], self.servers["number"][place[0]].tolist().index(place[1])
 
     def _needed(self, size: int) -> F64:
         return np.asarray(np.minimum(size + DRAFTS, self._offered.max(axis=1, keepdims=True)))

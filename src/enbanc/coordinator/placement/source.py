@@ -15,15 +15,15 @@ class Source:
     part: float = 1.0
     """The share of the sessions that it scores."""
     lag: Lag = field(default_factory=Lag)
+    elsewhere: int = 0
+    """How many of other coordinators' sessions it scores, by its last report."""
     pair_s: float = 0.0
     diverted: float = 0.0
-    """These two are as in `Load`."""
+    """From that report too: what attention costs it, and the share of its work that long texts take."""
 
     # The policy sets the rest.
     token_s: float = 0.0
     """How much longer one more token makes its pass, when it last knew. 0 until then."""
-    elsewhere: int = 0
-    """How many of other coordinators' sessions it scores."""
     late: bool = False
     """Whether the copies of its sessions should stand in for it."""
     price: float = 0.0

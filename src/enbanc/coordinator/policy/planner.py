@@ -86,7 +86,7 @@ class Planner(Policy):
             self._lengths.stopped((session["wanted"] + session["written"]) / 2)
 
     def hear(self, source: Source, taken: Taken, now: float) -> None:
-        source.token_s, source.elsewhere = taken.head.token_s or source.token_s, taken.head.elsewhere
+        source.token_s = taken.head.token_s or source.token_s
         self.wanted |= self._clock.hear(source, taken.head.serial, self._market.speed, now)
 
     def learn(self, decided: I64, now: float) -> None:

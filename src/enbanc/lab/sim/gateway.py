@@ -29,8 +29,10 @@ class Gateway:
         settings: tuple[float, Tuning],
         choose: Callable[[Open], str],
         move: Callable[[Open], None],
+        cells: Sequence[int],
     ) -> None:
-        """`settings` are the `speed_floor` and the constants."""
+        """`settings` are the `speed_floor` and the constants. `cells` has each coordinator's."""
+        self._cells = cells
         self.gate = Gate(GatewayConfig(store="none", speed_floor=settings[0]), settings[1])
         self.sessions: dict[str, Open] = {}
         self._time, (self._coordinators, self._servers), self._choose, self._move = time, nodes, choose, move
@@ -64,7 +66,7 @@ class Gateway:
             [x for x in self.sessions.values() if x.owner],
         )
         news = News(
-            {str(each.number): (0, self._costs(each)) for each in self._coordinators},
+            {str(each.number): (self._cells[each.number], self._costs(each)) for each in self._coordinators},
             {name for engine in engines for name in engine.held_back},
             {name for engine in engines for name in engine.states[State.AWAITING_ROOM]},
         )

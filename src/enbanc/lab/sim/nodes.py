@@ -21,6 +21,7 @@ from enbanc.wire.link import ServerReport
 from enbanc.wire.twins import Beat
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
+from enbanc.worker.long_passes import excused_s
 from enbanc.worker.passes import Pass
 from enbanc.worker.scorer import Scorer
 from enbanc.worker.twins.network import watcher_of
@@ -194,6 +195,7 @@ class Server:
         self.twins: dict[int, Server] = {}
         """The firm's other servers in those cells, by number, if they can reach each other."""
         self._connected, self._connections = False, 0
+        self._long_pass_until, self._working_at = 0.0, -math.inf
         self._port, self._tuning, self._poll_at = Port(firm.state_us / 1e6), tuning, 0.0
         self.totals: defaultdict[str, float] = defaultdict(float)
         self._time, self._firm, self._costs = time, firm, costs
@@ -250,8 +252,12 @@ class Server:
             quickest_s = min(self.told.quickest_s or math.inf, trip_s + self._firm.pass_ms / 1e3)
             pass_s = self.scorer.batcher.meter.usual_s
             self.told = ServerReport(quickest_s=quickest_s, round_trip_s=trip_s, pass_s=pass_s, load=load)
+            if self._time.now < self._long_pass_until:
+                self._working_at = self._time.now
             for number, coordinator in self.coordinators.items():
-                coordinator.engine.overhear(self.link, load, self.scorer.progress([number]))
+                coordinator.engine.overhear(self.link, load, self.scorer.progress([number]), self._working_at)
+            if self.scorer.inventory.survey():
+                self._begin()
 
     def freeze(self, seconds: float, beat_due_s: float = 0.0) -> None:
         self._frozen_s += seconds
@@ -287,6 +293,10 @@ class Server:
             self._beat()
             self._passing = True
             lasts_s, passes = self._charge(work)
+            excused = excused_s(
+                self.scorer.lasts_s(work), work.read + work.restored, self._firm.pass_ms / 1e3
+            )
+            self._long_pass_until = time.now + min(excused, lasts_s)
             time.at(time.now + lasts_s, self.live(self._end), work, self._frozen_s, passes)
         elif self.twins:
             if self.scorer.exchange.has_news(time.now):

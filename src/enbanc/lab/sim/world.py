@@ -15,6 +15,8 @@ from typing import NamedTuple
 import numpy as np
 
 from enbanc.config import GatewayConfig
+from enbanc.coordinator.cells.revision import revise
+from enbanc.coordinator.cells.table import Table
 from enbanc.coordinator.engine import Decided, Engine
 from enbanc.decoding.arrays import I64, U16
 from enbanc.domain.roster import Member, Roster
@@ -34,11 +36,12 @@ from enbanc.lab.sim.outages import Outage
 from enbanc.lab.sim.timeline import Timeline
 from enbanc.lab.sim.trace import CANDIDATES, Replay
 from enbanc.store.tables.queue import Open
+from enbanc.store.tables.registry import Seated
 from enbanc.tagging.tags import LONG_RUN
 from enbanc.tuning import Tuning
+from enbanc.wire.cells import Affinity, Bid, Place, choose
 from enbanc.wire.feed import Spenders
 from enbanc.wire.reuse import handle_of
-from enbanc.wire.spans import Affinity, Bid, choose, span_of
 from enbanc.worker.cache import Bounds, Caches
 from enbanc.worker.pool import Limits
 
@@ -90,6 +93,16 @@ def _drafters(scenario: Scenario, codes: U16) -> list[Timed]:
     ]
 
 
+def _table(coordinators: int, servers: list[int]) -> Table:
+    """As a real cluster makes it. It is never revised, so a cell is lent no server for one that is lost."""
+    seated = [
+        Seated(firm_name(firm), number, frozenset(), 128, False)
+        for firm, count in enumerate(servers)
+        for number in range(count)
+    ]
+    return revise(Table(), {f"{number:03d}": "" for number in range(coordinators)}, seated)
+
+
 def _caches(bounds: Bounds, firm: Firm, model: Replay) -> Caches:
     return Caches(bounds, {model.fingerprint: Limits(firm.open_tokens, *bounds).pool(model)}.get)
 
@@ -113,6 +126,9 @@ class World:
         self.servers: list[Server] = []
         ingress = Cap(scenario.conditions.ingress_mbit_s)
         servers = scenario.conditions.servers(scenario.servers_per_firm)
+        table = _table(scenario.coordinators, servers)
+        self._places = [self._assign(table, coordinator) for coordinator in self.coordinators]
+        """Each coordinator's cell and positions."""
         for index, firm in enumerate(firms):
             paths = Link(time, firm, costs, ingress), Link(time, firm, costs)
             caches = partial(_caches, Bounds(scenario.conditions.cache_tokens), firm, models[index])
@@ -120,9 +136,11 @@ class World:
             own = [Server(time, len(self.servers) + at, (index, at), *parts) for at in range(servers[index])]
             self.servers += own
             for server in own:
-                server.coordinators = dict(enumerate(self.coordinators))
-                if firm.state_us < math.inf:
-                    server.twins = {at: twin for at, twin in enumerate(own) if twin is not server}
+                numbers = map(int, table.coordinators_of(firm_name(index), server.name[1]))
+                server.coordinators = {number: self.coordinators[number] for number in numbers}
+            for server in own:
+                near = (x for x in own if x is not server and x.coordinators.keys() & server.coordinators)
+                server.twins = {twin.name[1]: twin for twin in near} if firm.state_us < math.inf else {}
                 server.connect()
                 if slowdown := scenario.slowdown:
                     time.at(slowdown.at_s, server.become, slowdown.conditions.firms[index])
@@ -135,9 +153,10 @@ class World:
         self._names = (f"{scenario.seed}-{number}" for number in itertools.count())
         self._tell_spenders()
         self._report()
-        self._divide()
         nodes, settings = (self.coordinators, self.servers), (scenario.speed_floor, scenario.tuning)
-        self.gateway = Gateway(time, nodes, settings, self._choose, self._move)
+        self.gateway = Gateway(
+            time, nodes, settings, self._choose, self._move, [cell for cell, _ in self._places]
+        )
 
     def play(self, workload: Workload) -> tuple[list[Attempt], defaultdict[str, float]]:
         """Returns the sessions that count, and what was used inside the window."""
@@ -172,15 +191,13 @@ class World:
             server.report()
         self.time.at(self.time.now + _REPORT_S, self._report)
 
-    def _held(self) -> dict[str, int]:
-        held = Counter(playing.owner.number for playing in self._playing.values() if playing.owner)
-        return {str(each.number): held[each.number] for each in self.coordinators}
-
-    def _divide(self) -> None:
-        held = self._held()
-        for coordinator in self.coordinators:
-            coordinator.engine.keep_to(span_of(str(coordinator.number), held))
-        self.time.at(self.time.now + _STATUS_S, self._divide)
+    def _assign(self, table: Table, coordinator: Coordinator) -> tuple[int, Place]:
+        cell = table.cell_of(name := f"{coordinator.number:03d}") or 0
+        positions = table.range_of(cell, name, table.cells[cell])
+        coordinator.engine.assign(
+            [table.shares(firm_name(at), cell, positions) for at in range(len(table.firms))], positions
+        )
+        return cell, Place(*positions)
 
     def _totals(self) -> defaultdict[str, float]:
         totals = defaultdict[str, float](
@@ -217,8 +234,10 @@ class World:
         affinity = (
             None if session.tag is None else Affinity.of(session.tag, session.size, self._scenario.tuning)
         )
-        held = self._held()
-        return str(choose([Bid(held[str(x.number)], 0, x.engine.span) for x in self.coordinators], affinity))
+        held = Counter(playing.owner.number for playing in self._playing.values() if playing.owner)
+        return str(
+            choose([Bid(held[number], 0, *place) for number, place in enumerate(self._places)], affinity)
+        )
 
     def _move(self, session: Open) -> None:
         playing = self._playing[session.id]

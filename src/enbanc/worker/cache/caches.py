@@ -193,6 +193,18 @@ class Caches:
             )
         yield from self._shelf.latest(model, tags)
 
+    def stock(self, model: Model, least: int) -> tuple[dict[int, int], dict[int, int]]:
+        """The tokens held of each orphan, and the most of any text with each tag, if it is `least` long."""
+        orphans = {
+            handle: len(cached) for (each, handle), (_, cached) in self._orphans.items() if each == model
+        }
+        texts = [(self._tags.of(handle), size) for handle, size in orphans.items() if size >= least]
+        for mirror in (mirror for mirror in self._in_use if mirror.model == model):
+            rows = mirror.forest.slots[["handle", "read"]][mirror.forest.slots["size"] >= least]
+            texts += [(self._tags.of(handle), read) for handle, read in rows.tolist() if read]
+        texts += self._shelf.tagged(model, least)
+        return orphans, {tag: size for tags, size in sorted(texts, key=lambda x: x[1]) for tag in tags}
+
     def add_chores(self, chores: list[Chore]) -> None:
         self._chores += chores
 

@@ -156,6 +156,11 @@ class Shelf:
         entries = {entry for tag in tags for entry in self._indexes.get((model, tag), ())}
         return [entry.tokens for entry in sorted(entries, key=lambda entry: -entry.used_at)]
 
+    def tagged(self, model: Model, least: int) -> list[tuple[frozenset[int], int]]:
+        """The tags and length of each ended session that is so long."""
+        entries = self._sessions.values()
+        return [(x.tags, len(x.tokens)) for x in entries if len(x.tokens) >= least and x.model == model]
+
     def set_aside(self, parked: Bounds) -> None:
         """Leave that much of the room to open sessions."""
         self._bounds = Bounds(
