@@ -26,7 +26,7 @@ def warnings(expiries: Iterable[tuple[str, float | None]], now: float) -> Iterat
 
 async def of_gateways(store: Store, own: Mapping[str, float], now: float) -> dict[str, float]:
     """When ours expire, and those of other gateways that are near it. Notes ours if they are near it too."""
-    stored = await store.registry.get(_DOCUMENT)
+    stored = await store.polled.registry.get(_DOCUMENT)
     before = msgspec.json.decode(stored or b"{}", type=_Notes)
     notes = {name: note for name, note in before.items() if now - note[1] < _NOTED_S}
     for name, expires_at in own.items():

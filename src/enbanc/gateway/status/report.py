@@ -12,7 +12,7 @@ from enbanc.gateway.status.certificates import warnings
 from enbanc.gateway.status.gauges import Gauges
 from enbanc.gateway.status.readings import Interval, merge
 from enbanc.gateway.status.servers import Servers
-from enbanc.wire.feed import ServerName, ServerStatus, Status, View, by_cell
+from enbanc.wire.feed import RECENT_S, ServerName, ServerStatus, Status, View, by_cell
 from enbanc.wire.silences import Silences
 from enbanc.wire.versions import refusal
 
@@ -39,8 +39,9 @@ def report(
 ) -> Report:
     """`unheard` has the coordinators that are missed, and `changing` the servers that are coming or going."""
     recent, statuses = merge(intervals[-_RECENT:]), [view.status for view in views]
-    # The last reading may be some seconds old.
-    recent.silent_s |= silences.within(max(recent.seconds, 1), time.monotonic())
+    # The last reading may be some seconds old, and a new gateway has none.
+    for firm, seconds in silences.within(max(recent.seconds, RECENT_S), time.monotonic()).items():
+        recent.silent_s[firm] = max(recent.silent_s.get(firm, 0), seconds)
     sizes = Counter(status.cell for status in statuses)
     servers, expiries = _servers(views, expected)
     seated = roster.firms if roster else []

@@ -71,7 +71,7 @@ async def _note(store: Store, document: str, present: Servers) -> Servers:
 
 
 async def _load(store: Store, document: str) -> Servers:
-    return msgspec.json.decode(await store.registry.get(document) or b"[]", type=Servers)
+    return msgspec.json.decode(await store.polled.registry.get(document) or b"[]", type=Servers)
 
 
 async def _save(store: Store, document: str, servers: Servers) -> None:

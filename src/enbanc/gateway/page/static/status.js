@@ -90,7 +90,8 @@ const cellRow = ({ number: name, state, coordinators, servers, sessions, waits_f
 const coordinatorRow = (each) =>
   row(each.name, cell(badge(each.state)), figureCell(each.sessions, number), figureCell(each.cell, String));
 
-const ailingFirst = (parts) => parts.toSorted((a, b) => (a.state === "serving") - (b.state === "serving"));
+const wellness = ({ state }) => ["degraded", "serving"].indexOf(state);
+const ailingFirst = (parts) => parts.toSorted((a, b) => wellness(a) - wellness(b));
 
 function firmRow(firm, slowest, now) {
   const servers = serverBadges(firm.servers);
