@@ -145,7 +145,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | Entry | Decides | Still so? |
 | --- | --- | --- |
 | [store](store.md) | SQLite and PostgreSQL share their SQL and the layout of tokens | Yes; the record of removals now [names what it holds](bugs/store/leak-1-removals-record.md) |
-| [store-at-scale](store-at-scale.md) | Provenance is stored as changes, and polls read only what has changed | Yes |
+| [feeds](feeds.md) | Coordinators send gateways changes, and figures on request. Silences are judged by cell | Yes |
+| [store-at-scale](store-at-scale.md) | Provenance is stored as changes, and polls read only what has changed. What a million sessions cost | Yes |
 | [sqlite](sqlite.md) | SQLite's statements run in child processes | Yes |
 | [own-database](own-database.md) | Backups follow the migrations, and unsafe servers and settings are refused | Yes, but an asynchronous standby is now [refused too](bugs/store/loss-6-asynchronous-standby.md), and a backup is [one moment](bugs/store/loss-9-backup-is-one-moment.md) |
 | [offsite-single-objects](offsite-single-objects.md) | No single object off site bars every restore (LOSS-65) | Yes |

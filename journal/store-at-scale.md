@@ -92,6 +92,53 @@ On PostgreSQL a read ends in a tiny replicated write. That makes what it saw dur
 
 On PostgreSQL these polls of one coordinator add up to 24 ms a second at the node, against 96, and to 18 in the store, against 55. They make 10 commits a second, against 22.
 
-## Not done
+### Polls that find nothing new
 
-Each coordinator still reads every other's note, and the admission queue all running sessions. A store node still reads every page before its first vote, which took 3.6 s at 0.8 GB.
+Five more of a coordinator's polls kept their write: the authority, revocations, rosters, deletions and precedents, each twice a second. They nearly always get the answer that they got before, and that one was durable.
+So they now peek, and read properly only if the answer differs, or the last proper read is 10 s old (`PollLane`). A gateway does the same for the three documents that it reads each second for the status.
+By count, a coordinator's polls and heartbeat make 8.5 commits a second in place of 18. The idle store of [the hollow run](feeds.md#measured) made 464 in all.
+
+A deposed primary can hide a change for those 10 s. It could before, by not answering, and an unchanged answer makes nobody act. Deletions are asked for with 60 s of overlap, which covers it.
+The disputes keep their write, since commits wait for proof that they are fresh, and that write makes the pool look for a new primary.
+
+| Option, by reasoning alone | Why not |
+| --- | --- |
+| `LISTEN` and `NOTIFY` | A notification is lost with its connection, so the polls would have to stay. SQLite has none |
+| A flag in the task's context that turns reads into peeks | Tasks inherit it, and these polls start the tasks that pin a server's probes |
+| One statement for all five | Each proves against the inventory in its own way, and one damaged table would stop the other four |
+
+## The search index
+
+At 173 starts a second its backlog grew from 914 to 2,940 sessions in 14 s (hollow, six gateways). All gateways read the same sessions in the same order, so six were no quicker than one.
+And each rested four times as long as a batch took, of which most was waiting for the store.
+
+A gateway now takes eight parts of the backlog in a random order, and rests four times its computing and once the whole. At 169 starts a second the backlog then went from 259 to 220 in 14 s. The two changes were not measured apart.
+In a shorter run, soon after the first sessions had ended, it went from 362 to 714. Leases would prevent all double work, but need a table and a rule for dead holders. Double work is harmless here.
+
+## A year of sessions
+
+Three store nodes shared four cores of a busy machine. Sessions had 70 tokens, to spare the disk, so real ones take about three times the room. Users followed `peak`'s law. Beyond 250,000, SQL copied them. Each figure is from one run.
+
+| | 100,000 sessions, 0.44 GB | 1,000,000, 2.9 GB |
+| --- | --- | --- |
+| From starting all nodes to the first write | 10.6 s | 28 s |
+| From killing the primary to the next write | 2.2 s | 2.2 s |
+| A new session | 4 ms | 4 ms |
+| A page of her history | 3 to 7 ms | 4 to 29 ms |
+| Her matters, with about 1,000 sessions; 10,000; 119,000 | 8 ms; 70 ms | 4 ms; 246 ms; 1.3 s |
+| A matter that she does not have, likewise | 10 ms; 111 ms | 7 ms; 198 ms; 1.6 s |
+
+The last two grow with her own sessions, since the answer is proven against the inventory, and are slower once those no longer fit the cache of 64 MB. We left them. Searches were not timed, since the copies were not indexed.
+
+A start grows because a node reads every page before its first vote ([LOSS-7](bugs/replicated-store/loss-7-blank-page.md)). That took 16.5 to 19.8 s: 8.5 for the links to rows, 6.8 for the pages, and 3 for the indexes' own links, all on one core.
+A standby that is in a hurry now reads large relations on four connections, and checks exactly the same. Beside the old code, on the same four busy cores, it took 9.3 s against 16.5, and 13.3 against 19.4. With all 32 cores to share, the three nodes started in 12.1 s.
+A primary keeps to one connection, since its clients need the cores.
+
+We did not try to skip pages after a clean stop. A disk can be damaged while its node is down, which is the very case that the check is for. So a start still grows with the bytes: by estimate, about 75 s for three million real sessions.
+
+## Connections
+
+With 30 coordinators and six gateways the store had 287 to 289 connections of 400, idle or busy. That is the three quarters at which pools [stop growing](bugs/store/stop-20-connections.md), and no sign of how many they need.
+
+**A wrong guess:** that idle coordinators kept theirs and starved the gateways. Under load the coordinators went from 226 to 205, and the gateways from 58 to 76, with 9 to 16 each. So we changed nothing.
+With 48 and 12, the two that each pool may always keep add up to 240, so it should work, but most pools would be at their least. That was not run. A higher limit needs an upgrade in which standbys go first.
