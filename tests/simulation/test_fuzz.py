@@ -141,7 +141,7 @@ def test_frames_do_not_depend_on_how_the_bytes_arrive() -> None:
 def example(kind: inspect.Type) -> Any:
     """Some value of a message's type, so that a new message is fuzzed as soon as it exists."""
     match kind:
-        case inspect.StructType():
+        case inspect.StructType() | inspect.NamedTupleType():
             return kind.cls(**{field.name: example(field.type) for field in kind.fields})
         case inspect.UnionType():
             return example(kind.types[0])
