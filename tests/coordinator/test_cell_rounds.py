@@ -9,8 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from enbanc.coordinator.cells.revision import revise
 from enbanc.coordinator.cells.steward import DOCUMENT, SETTLING_ROUNDS
 from enbanc.coordinator.cells.table import Table
+from enbanc.coordinator.firms.directory import Directory
 from enbanc.coordinator.ownership import pulse as pulses
 from enbanc.coordinator.ownership.diagnosis import CUT_ROUNDS
 from enbanc.coordinator.ownership.pulse import Pulse, Round
@@ -159,3 +161,12 @@ async def test_only_a_server_that_stays_away_loses_its_place(cluster: Cluster) -
             pulse.heard = Heard(seated=frozenset(x for x in SEATED if x.number not in (14, turn // 4)))
         await cluster.rounds(1)
     assert sorted(cluster.table.firms["a"].line) == list(range(14))
+
+
+def test_a_coordinator_vouches_for_no_server_that_it_lacks_and_complains_of_no_guest() -> None:
+    table = revise(Table(), dict.fromkeys(NAMES, "host:1"), SEATED)
+    directory, [seated, *lacked] = Directory("c0"), table.firms["a"].members[table.cell_of("c0")]
+    directory.publish(table, [], [])
+    guest = min(set(range(15)) - {seated, *lacked})
+    echoes = directory.comparable({"a": 9, f"a/{seated}": 9, f"a/{guest}": 0}, 8.5)
+    assert echoes == {"a": 9, f"a/{seated}": 9} | {f"a/{number}": 8.5 for number in lacked}

@@ -85,6 +85,17 @@ class Directory:
             return False
         return number in self.table.firms[firm].line and number not in self.table.firms[firm].away
 
+    def comparable(self, echoes: Mapping[str, float], vague_at: float) -> dict[str, float]:
+        """A panel's echoes, for just the servers that all our cell should have.
+
+        Whoever does not list a server counts as hearing it. So one that we lack gets `vague_at`, and a guest,
+        which the others may well lack, is left out.
+        """
+        firms = {firm: at for firm, at in echoes.items() if "/" not in firm}
+        twinned = [firm for firm in firms if len(self._members.get(firm, ())) > 1]
+        names = (f"{firm}/{number}" for firm in twinned for number in self._members[firm])
+        return firms | {name: echoes.get(name, vague_at) for name in names}
+
     def has_heirs(self, hello: Hello, servers: Iterable[Line]) -> bool:
         """Whether the servers that the table lends us in place of one that is leaving have come."""
         if len(self.table.cells) == 1 or not self.fresh or hello.firm not in self._members:
@@ -129,7 +140,7 @@ class Directory:
             cell = self._cell_for(hello, frozenset(other for its_firm, other in busy if its_firm == firm))
             if self.serves_others(firm, number) and (firm, number) not in busy and firm not in lacking:
                 cell = replace(cell, released=True)
-            if cell != server.cell:
+            if not server.cell or cell != replace(server.cell, version=cell.version):
                 server.cell = cell
                 server.send(cell)
 

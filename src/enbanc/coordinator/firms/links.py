@@ -70,6 +70,8 @@ FEW_LINKS = 96
 """With more, what the idle ones cost begins to count: journal/five-times.md."""
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
+_AWAY_S = 1.25
+"""Longer than a stall, which must not change the table of cells."""
 _NUMBER_TRIES, _NUMBER_S = 12, 0.25
 """A server waits so long for its number, since other coordinators say only later that its holder left."""
 _WITNESSES = 4
@@ -502,7 +504,7 @@ class Downlink(Channel[FromWorker]):
     @property
     def seated(self) -> Seated | None:
         """What the table of cells needs to know of it, if it can take new sessions."""
-        able = self.quiet_s < _REPLACEABLE_S and not (self._report.load.leaving or self._report.hung)
+        able = self.quiet_s < _AWAY_S and not (self._report.load.leaving or self._report.hung)
         return self._seated if able else None
 
     @property

@@ -20,6 +20,8 @@ _FRESH_S = 0.4
 """An echo so recent vouches for its firm. A link that carries no answers is asked for one every 0.25 s."""
 _LATE_S = 0.6
 """An echo so old is overdue. It exceeds `_FRESH_S` so that a stall ends the vouching first."""
+VAGUE_S = (_FRESH_S + _LATE_S) / 2
+"""An echo so old neither vouches nor is overdue."""
 _STARVED = 1 / 3
 """How much more of its time than the median of the others a slow coordinator loses."""
 _SLOWER, _LAGGARD, _SLIGHT_LAG_S = 1.25, 2.0, 0.02

@@ -9,10 +9,11 @@ from typing import get_args
 from enbanc.coordinator.firms.directory import Directory
 from enbanc.coordinator.firms.links import Links
 from enbanc.coordinator.intake import Intake
+from enbanc.coordinator.ownership.diagnosis import VAGUE_S
 from enbanc.coordinator.ownership.notes import Reach
 from enbanc.coordinator.ownership.pulse import SILENCE_S, Pulse, Round
 from enbanc.coordinator.ownership.succession import Reason
-from enbanc.coordinator.ownership.vitals import Probe
+from enbanc.coordinator.ownership.vitals import Echoes, Probe
 from enbanc.coordinator.sessions import OwnedSessions
 
 _LAPSE_S = 2.0
@@ -28,7 +29,7 @@ class Membership:
         self._intake = intake
         self._loop = asyncio.get_running_loop()
         self._probe = Probe(
-            lambda: {roster: panel.echoes() for roster, panel in links.panels.items()},
+            self._echoes,
             lambda: self._pulse.on_trial and not sessions.held,
         )
         self._pulse: Pulse = Pulse(name, store, self._probe, self._report)
@@ -77,6 +78,10 @@ class Membership:
             finally:
                 self._pulse.stop()
                 await asyncio.wait([pulsing])
+
+    def _echoes(self) -> Echoes:
+        links, vague_at = self._links, time.monotonic() - VAGUE_S
+        return {x.id: links.directory.comparable(x.echoes(), vague_at) for x in links.panels.values()}
 
     def _publish(self, found: Round) -> None:
         self._links.publish(found.table, found.sound)
