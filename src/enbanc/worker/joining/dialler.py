@@ -28,6 +28,8 @@ _UNWANTED_S = 3.0
 """A route's back-off is forgotten once it has not been wanted for so long."""
 _DRAW_HASTE = 4
 """A balancer that led to the wrong coordinator works, so it is dialled this much more often."""
+_MOST_DIALS = 8
+"""At once. If a server that is short of time began thirty handshakes together, each would end too late."""
 _FEW, _AT_A_TIME = 6, 2
 """Of more than the first number of strangers, so many are tried together. If every server dialled every
 coordinator of a large cluster, no link would hold."""
@@ -146,7 +148,9 @@ class Dialler:
             self._wanted_at[route] = now
         busy |= {call.route for call in self._sound() if not call.told and now - call.began < _HEAD_START_S}
         busy |= {call.route for call in self._calls.values() if call.is_over}
-        return [route for route in wanted if route not in busy and self._backoffs[route].due_at <= now]
+        due = [route for route in wanted if route not in busy and self._backoffs[route].due_at <= now]
+        due.sort(key=lambda route: (self._backoffs[route].failures, self._backoffs[route].due_at))
+        return due[: max(_MOST_DIALS - sum(not call.channel.peer for call in self._sound()), 0)]
 
     def _wanted(self, now: float, *, informed: bool) -> dict[Route, float]:
         """Each with the time that it leaves to likelier ones."""
