@@ -5,6 +5,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from enbanc.coordinator.ownership.diagnosis import CUT_ROUNDS, OUTPACED_ROUNDS, SLOW_ROUNDS, Diagnosis
 from enbanc.coordinator.ownership.notes import Note
@@ -62,7 +63,7 @@ class Bench:
     def _round(self, name: str, node: Node) -> None:
         node.probe(self.now)
         beats = self.registry[name].beats + 1 if name in self.registry else 1
-        note = node.diagnosis.note(node.vitals, self.now).encode()
+        note = replace(node.diagnosis.note(node.vitals, self.now), address=name).encode()
         self.registry[name] = Coordinator(name, "", node.draining, beats, note)
         leases = [Lease(session, owner, 0, "roster") for session, owner in self.owners.items()]
         others = node.succession.observe(list(self.registry.values()), after_gap=node.after_gap)
@@ -209,6 +210,15 @@ def test_nothing_moves_when_a_firm_goes_and_returns_for_everyone_at_nearly_the_s
     bench.rounds("abc", 8)
     bench.deafen("abc")
     assert bench.rounds("abc", LONG) == {"a": SESSIONS}
+
+
+def test_nothing_moves_when_a_slow_firm_answers_its_coordinators_in_turn() -> None:
+    bench = Bench(names := "abcdefgh")
+    for heard in names * 5:
+        bench.deafen(names, "north")
+        bench.deafen(heard)
+        bench.rounds(names, 1)
+    assert not bench.moved
 
 
 def test_sessions_leave_a_coordinator_that_a_firm_does_not_return_to() -> None:

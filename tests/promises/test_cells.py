@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import signal
 import sqlite3
+from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 
 import msgspec
@@ -109,6 +110,19 @@ async def site(cluster: Cluster) -> AsyncIterator[Site]:
         await site.in_order()
         yield site
         await site.cancel()
+
+
+async def test_a_users_text_returns_to_its_own_cell(site: Site) -> None:
+    scorers = Counter[tuple[int, int]]()
+    for text, _ in itertools.product(range(12), range(3)):
+        prompt = f"Lease {text}. " + "The Tenant shall keep the Premises in good repair. " * 12
+        [transcript] = await site.user.write([request(next(_seeds), prompt=prompt, max_tokens=1)])
+        [span] = await site.user.assert_provenance(transcript)
+        scored = {worker["server"] for worker in span["workers"]}
+        cells = {cell for cell in (0, 1) if scored <= set(site.servers(cell, site.table.firms))}
+        assert cells
+        scorers[text, cells.pop()] += 1
+    assert set(scorers.values()) == {3}
 
 
 async def test_a_lost_coordinators_sessions_stay_in_its_cell(site: Site) -> None:

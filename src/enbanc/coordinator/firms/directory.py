@@ -89,9 +89,10 @@ class Directory:
         """A panel's echoes, for just the servers that all our cell should have.
 
         Whoever does not list a server counts as hearing it. So one that we lack gets `vague_at`, and a guest,
-        which the others may well lack, is left out.
+        which the others may well lack, is left out. Nor do we vouch for a firm that has only guests yet.
         """
         firms = {firm: at for firm, at in echoes.items() if "/" not in firm}
+        firms |= {firm: min(firms[firm], vague_at) for firm in firms.keys() - self.table.firms.keys()}
         twinned = [firm for firm in firms if len(self._members.get(firm, ())) > 1]
         names = (f"{firm}/{number}" for firm in twinned for number in self._members[firm])
         return firms | {name: echoes.get(name, vague_at) for name in names}

@@ -10,7 +10,6 @@ coordinator that has no sessions, that one goes on trial: it keeps half a core b
 import math
 import statistics
 from collections.abc import Collection
-from typing import TypeVar
 
 from enbanc.coordinator.ownership.notes import LAGS_ALLOWED, Hearing, Note, Reach
 from enbanc.coordinator.ownership.restraint import Restraint
@@ -39,7 +38,6 @@ _TRIAL_ROUNDS = 40
 """How long a trial outlasts more than a moment's evidence. Each new one is a chance to err."""
 _MEMORY_ROUNDS = 8
 """The most that a tally holds, for or against, and so the longest that the past can delay a verdict."""
-_Count = TypeVar("_Count", int, float)
 
 
 class Diagnosis:
@@ -52,6 +50,9 @@ class Diagnosis:
         self._missed: dict[tuple[str, str], float] = {}
         """A tally for each roster and firm that is overdue here. The evidence is a witness. It goes
         below zero while nobody hears the firm, so one that returns has time to reach everybody."""
+        self._witnesses: dict[tuple[str, str], dict[str | None, float]] = {}
+        """Those tallies are the highest of these, which are by witness, and under None for any other.
+        A server that is short of time serves its links in turn, so one of many always has just heard it."""
         self._unloaded: set[str] = set()
         self._starved = 0.0
         self._starving = self._outpaced = self._trial_rounds = 0
@@ -109,9 +110,9 @@ class Diagnosis:
     def _tally_speed(self, pace_s: float, others: Collection[Note]) -> None:
         """Paces are not compared where the others starve too, since they then vary widely by chance."""
         usual = statistics.median_low([note.starved for note in others] or [self._starved])
-        self._starving = _tally(self._starving, self._starved - usual >= _STARVED, least=0)
+        self._starving = _tally(self._starving, self._starved - usual >= _STARVED)
         outpaced = usual < _STARVED and self._is_outpaced(pace_s, others)
-        self._outpaced = _tally(self._outpaced, outpaced, least=0, most=OUTPACED_ROUNDS)
+        self._outpaced = _tally(self._outpaced, outpaced, most=OUTPACED_ROUNDS)
 
     def _arrange_trials(self, others: Collection[Note], *, owns: bool) -> None:
         evidence = max(self._starving, self._outpaced)
@@ -130,21 +131,29 @@ class Diagnosis:
         return slower and self._lag_s >= max(_LAGGARD * usual_lag_s, _SLIGHT_LAG_S)
 
     def _tally_links(self, vitals: Vitals, others: Collection[Note], cell: int) -> None:
-        missed, lag_s = {}, max(vitals.lag_s, statistics.median_low([note.lag_s for note in others] or [0]))
+        lag_s = max(vitals.lag_s, statistics.median_low([note.lag_s for note in others] or [0]))
+        before, self._witnesses = self._witnesses, {}
         for roster, echoes in vitals.echoes.items():
-            witnesses = [
-                (note.rosters[roster], note.cell == cell) for note in others if roster in note.rosters
-            ]
             for firm, echoed_at in echoes.items():
                 if vitals.polled_at - echoed_at >= _LATE_S + LAGS_ALLOWED * lag_s:
-                    near = [is_near for witness, is_near in witnesses if witness.hears(firm)]
-                    tally = self._missed.get((roster, firm), 0)
-                    if near and not any(near) and "/" not in firm:  # Other cells have other servers.
-                        missed[roster, firm] = min(tally + _FAR_WITNESS, _MEMORY_ROUNDS)
-                    else:
-                        missed[roster, firm] = _tally(tally, any(near))
-        self._missed = missed
+                    far = 0 if "/" in firm else _FAR_WITNESS  # Other cells have other servers.
+                    gains: dict[str | None, float] = {
+                        note.address: gain
+                        for note in others
+                        if roster in note.rosters and note.rosters[roster].hears(firm)
+                        if (gain := 1 if note.cell == cell else far)
+                    }
+                    tallies = before.get((roster, firm), {None: 0})
+                    self._witnesses[roster, firm] = {
+                        name: _bounded(tallies.get(name, tallies[None]) + gains.get(name, -1))
+                        for name in tallies.keys() | gains.keys()
+                    }
+        self._missed = {key: max(tallies.values()) for key, tallies in self._witnesses.items()}
 
 
-def _tally(count: _Count, evidence: bool, least: int = -_MEMORY_ROUNDS, most: int = _MEMORY_ROUNDS) -> _Count:
-    return min(count + 1, most) if evidence else max(count - 1, least)
+def _bounded(tally: float) -> float:
+    return min(max(tally, -_MEMORY_ROUNDS), _MEMORY_ROUNDS)
+
+
+def _tally(count: int, evidence: bool, most: int = _MEMORY_ROUNDS) -> int:
+    return min(count + 1, most) if evidence else max(count - 1, 0)
