@@ -31,10 +31,10 @@ from enbanc.worker import containment
 sound = containment.score
 
 
-def score(model, batch):
+def score(model, batch, *more):
     while os.path.exists(os.environ["FAULT"]):
         time.sleep(0.01)
-    lists, failed = sound(model, batch)
+    lists, failed = sound(model, batch, *more)
     if os.environ["FAULT"] == "skew":
         entries = lists.entries[: lists.ends[-1]]
         entries[entries & 0xFFFF > 2048] -= 2048

@@ -10,9 +10,11 @@ from enbanc.tuning import Tuning
 from tests.engine.rig import MadeUp, Rig
 
 
-def prices_after(rounds, quickest_s=0.05, backlog_s=0.0, servers=1):
+def prices_after(rounds, quickest_s=0.05, backlog_s=0.0, servers=1, part=None):
     """The servers' prices at three firms. A round gives each one's time for an answer, or the last one's."""
-    sources = [Source(firm, quickest_s=0.05, part=1 / servers) for firm in range(3) for _ in range(servers)]
+    sources = [
+        Source(firm, quickest_s=0.05, part=part or 1 / servers) for firm in range(3) for _ in range(servers)
+    ]
     sources[-1].quickest_s, slowness = quickest_s, Slowness(3, Tuning())
     for serial, lags_s in enumerate(rounds):
         for source, lag_s in zip(sources, lags_s if servers > 1 else (0.1, 0.1, lags_s), strict=True):
@@ -37,6 +39,12 @@ def test_neither_the_backlog_of_a_stall_nor_the_usual_spread_has_a_price():
 
 def test_a_huge_backlog_that_soon_goes_leaves_no_high_price():
     assert 0 < prices_after([0.3] * 14 + [6] * 3 + [0.1] * 3)[-1] < 0.6
+
+
+def test_a_slow_server_raises_its_firms_price_only_while_no_twin_scores_its_sessions_too():
+    rounds = [(0.1,) * 5 + (0.8,)] * 80
+    assert prices_after(rounds, servers=2)[-1] > 0.5
+    assert prices_after(rounds, servers=2, part=1) == [0] * 6
 
 
 def test_a_group_that_is_busy_at_every_firm_makes_no_firm_slow():

@@ -104,7 +104,7 @@ class Dispatch:
         """Whether work must go now, whatever the policy says: a server is new or gone, or a session moved."""
         self.progress = Progress()
         self.seating = Seating(editor)
-        """`_enter` keeps its table of servers up to date with every change to a link."""
+        """Its table of servers follows the links."""
         self._editor, self._tuning, self._homes = editor, tuning, Homes(self.seating, tuning)
         self._links: dict[int, _Link] = {}
         self._rows: list[list[int]] = [[] for _ in self.seating.servers]
@@ -112,6 +112,7 @@ class Dispatch:
         self._engaged: dict[int, _Link] = {}
         """Those that hold sessions or are among the `sources`."""
         self._shares: list[Mapping[int, float]] = [{} for _ in self._rows]
+        self._unentered: set[int] = set()
         self._tags: dict[int, Tagged] = {}
         self._retagged: set[int] = set()
         """By slot, and the slots whose tags have changed since the last work went."""
@@ -229,8 +230,10 @@ class Dispatch:
         held, self._heard = self._links[link], True
         held.source.lag.answered(head, now)
         held.source.serial, self._debts = head.serial, None
+        is_news = head.number == 1 or head.leaving != held.said.leaving
         held.said.leaving, held.said.token_s = head.leaving, head.token_s
         if stock := head.stock:
+            is_news |= stock.unread != held.said.others_unread
             held.said.others_unread = stock.unread
             self.seating.hear(held.server.firm, held.column, stock, head.serial, now)
         if head.number == 1 or (stock and any(stock.orphans.values())):
@@ -239,9 +242,12 @@ class Dispatch:
         held.silent_since = math.inf
         if held.heard_at is not None:
             held.heard_at = now
-        if head.serial >= held.stalled_serial:
+        if held.health is Health.STALLED and head.serial >= held.stalled_serial:
             self._note(held, Sign.WOKE)
-        self._enter(held)
+        if is_news:
+            self._enter(held)
+        else:  # Writing a row takes longer than the rest of this, and only `inspect` needs it.
+            self._unentered.add(link)
 
     def refer(self, link: int, slots: Iterable[int]) -> None:
         """A twin that discloses more may be allowed to give what this server still owes for these."""
@@ -293,21 +299,26 @@ class Dispatch:
                 self._time_all(now)  # Nothing is in flight, so the alarm is all that may wake the engine.
             return []
         self._inspected_at = now
+        for link in self._unentered & self._links.keys():
+            self._enter(self._links[link])
+        self._unentered.clear()
         self._debts, omitted = self._homes.debts()
         self.pressing |= bool(len(omitted))
         lost = [(slot, firm) for slot, firm in omitted.tolist() if not self._homes.evict(slot, firm)]
         self._note_silences(now)
         self._time_all(now)
         if self._has_twins:
-            self.pressing |= self._homes.settle()  # for those that have just become overdue
+            if self.pressing:  # A server may have just become overdue.
+                self._homes.settle()
             self.pressing |= self._homes.rebalance(now)
         return lost
 
     def send(self, urgencies: bytes, worth: F32, *, awaited: bool) -> list[tuple[int, bytes]]:
         """The work for every server that has any. The farthest set the pace, so they go first."""
         editor, self._debts = self._editor, None
-        for held in list(self._engaged.values()):
-            self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
+        for held in self._engaged.values():
+            if held.health == (Health.PROMPT if held.source.late else Health.LATE):
+                self._note(held, Sign.FELL_BEHIND if held.source.late else Sign.CAUGHT_UP)
         cast = self._homes.review()
         updates, compared = Updates(editor, worth, self._tags, self._retagged), self._homes.compared()
         holding, working, scoring = (counts := roles.count(*cast)).tolist()
@@ -424,7 +435,7 @@ class Dispatch:
         if health is Health.STALLED:
             held.stalled_serial = self._editor.serial
         was_hung, held.health = held.hung, health
-        self._enter(held)
+        self.seating.servers["health"][held.server.firm, held.column] = health
         self.pressing |= held.overdue
         if was_hung or held.hung:
             self._regroup(held.server.firm)

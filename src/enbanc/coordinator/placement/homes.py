@@ -245,7 +245,8 @@ class Homes:
     def _find_readers(self, firm: int, live: Flags) -> bool:
         """Longest first, each text that no sound server has goes where it would be read soonest.
 
-        A false alarm must not add to a firm's reading, so a server that is reading stands in only for a hung.
+        A false alarm must not add to a firm's reading. So until the home is hung, no server stands in that
+        has reading to do, and none takes the place of a copy while it owes an answer itself.
         """
         seating, moved = self._seating, False
         row, places, sizes = seating.servers[firm], seating.places[:, firm], seating.slots["size"]
@@ -259,7 +260,10 @@ class Homes:
         for slot in slots[np.argsort(-sizes[slots], kind="stable")].tolist():
             if (home := places["home"][slot]) == NONE:
                 allowed = narrowed(takers, 2 * seating.holdings(slot, firm) > sizes[slot])
-            elif not (allowed := sound & (idle | (row["health"][home] == Health.HUNG))).any():
+            else:
+                free = idle if places["copy"][slot] == NONE else idle & (row["health"] == Health.PROMPT)
+                allowed = sound if row["health"][home] == Health.HUNG else sound & free
+            if not allowed.any():
                 continue
             reader = np.where(allowed, (unread + sizes[slot]) * slow, np.inf).argmin()
             unread[reader] += sizes[slot]

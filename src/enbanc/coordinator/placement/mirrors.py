@@ -136,13 +136,15 @@ class Updates:
         self._editor, self._worth, self._tags, self._retagged = editor, worth, tags, retagged
         nodes = editor.forest.nodes
         self._followed_up = np.flatnonzero((nodes["level"] > 1) & (nodes["size"] > 0)).tolist()
-        self._known: dict[tuple[Contents, Order], Update] = {}
+        self._known: dict[tuple[Contents, bytes, float, bytes], Update] = {}
         self._opens: dict[int, Open] = {}
 
     def of(self, contents: Contents, order: Order) -> Update:
-        if (update := self._known.get((contents, order))) is None:
-            update = self._known[contents, order] = self._work_out(contents, order)
-        return update
+        """Sources are twins' numbers, which may differ between firms whose work is the same."""
+        key = contents, order.roles, order.price, order.compared
+        if (update := self._known.get(key)) is None:
+            update = self._known[key] = self._work_out(contents, order)
+        return update if update.order.sources == order.sources else update._replace(order=order)
 
     def _work_out(self, contents: Contents, order: Order) -> Update:
         editor, forest = self._editor, self._editor.forest

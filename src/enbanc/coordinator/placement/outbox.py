@@ -35,7 +35,8 @@ class Outbox:
         for group in groups:
             first, last, order, ends = group[0].work, group[-1].work, group[-1].order, group is groups[-1]
             skipped = last.serial - self._serial - 1 if mirror is None else 0
-            key = *map(id, group), self._roles, self._sources, mirror, skipped, asks and ends, ends
+            before = self._roles, self._sources
+            key = *(id(x.work) for x in group), order.sources, *before, mirror, skipped, asks and ends, ends
             if key not in payloads:
                 whole = replace(
                     last,

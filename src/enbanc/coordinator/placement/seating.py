@@ -157,7 +157,7 @@ class Seating:
         homes, copies = (np.where(live, columns[places[name] * live], NONE) for name in ("home", "copy"))
         lost = homes == NONE
         places["home"], places["copy"] = np.where(lost, copies, homes), np.where(lost, NONE, copies)
-        places["fresh"][lost], places["stirred_at"][lost] = False, self.now
+        places["fresh"][lost], places["pinned"][lost], places["stirred_at"][lost] = False, False, self.now
 
     def hear(self, firm: int, column: int, stock: Stock, serial: int, now: float) -> None:
         """`serial` is of the last work that the server had applied."""

@@ -14,10 +14,22 @@ from collections.abc import Collection
 import numpy as np
 
 from enbanc.coordinator.placement.source import Source
+from enbanc.decoding.arrays import F64, I64
+from enbanc.jit import kernel
 from enbanc.tuning import Tuning
 
 _MOST_RISE = 3
 """A backlog counts as at most this multiple of the excess so far, so a brief one leaves no lasting price."""
+
+
+@kernel
+def _first_parts(firms: I64, loads_s: F64, parts: F64, count: int) -> F64:
+    """The parts of each firm's quickest servers, up to all the sessions. Only a first answer is awaited."""
+    left = np.ones(count)
+    for at in np.argsort(loads_s):
+        parts[at] = min(parts[at], left[firms[at]])
+        left[firms[at]] -= parts[at]
+    return parts
 
 
 class Slowness:
@@ -37,10 +49,10 @@ class Slowness:
             return
         columns = np.array([(source.lag.usual_s, source.quickest_s or 0, source.part) for source in sources])
         lags_s, quickest_s, parts = columns.T
-        whole = np.bincount(firms, parts, len(self.prices))
-        loads_s = np.bincount(firms, parts * np.maximum(lags_s - quickest_s, 0), len(whole)) / whole.clip(
-            1e-9
-        )
+        own_s = np.maximum(lags_s - quickest_s, 0)
+        parts = _first_parts(np.array(firms), own_s, parts.copy(), len(self.prices))
+        whole = np.bincount(firms, parts, len(self.prices)).clip(1e-9)
+        loads_s = np.bincount(firms, parts * own_s, len(whole)) / whole
         allowed_s = statistics.median_low(loads_s[firms]) + tuning.slack * statistics.median_low(lags_s)
         excess_s = np.maximum(loads_s - allowed_s, 0)
         self._behind_s = (self._behind_s + passed_s) * (excess_s > 0)
