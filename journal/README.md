@@ -48,6 +48,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bugs/coordinators/stop-5-copies.md) |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
 | [lasting-disputes](lasting-disputes.md) | A firm's servers hold a dispute until it is settled, and a barred one pins nothing | Yes |
+| [servers-come-and-go](servers-come-and-go.md) | The store gives servers their numbers and knows them by marks, a clean stop is no loss, and doubts cross cells | Yes |
 | [weight-digests](weight-digests.md) | A worker digests its weights every 10 s | Yes |
 | [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |

@@ -238,6 +238,16 @@ async def test_no_newcomer_gets_the_fixed_number_of_a_server_that_is_refused(fir
     assert (await firm.start("host")).worker.number == 1
 
 
+async def test_a_server_that_stops_before_it_has_served_leaves_nothing_behind(firm: Firm) -> None:
+    firm.court.links.remove(firm.court.panel.id)
+    running = firm.launch("host")
+    await until(lambda: firm.court.links.servers and firm.court.links.caps)
+    await firm.stop(running)
+    await until(lambda: not firm.court.links.caps)
+    standing = await firm.standings.read()
+    assert (standing.expected(), standing.changing(time.time())) == (set(), set())
+
+
 async def test_a_restored_store_that_never_knew_a_server_does_not_clear_it(firm: Firm) -> None:
     first, faulty = await firm.start("one"), await firm.start("host", own_disk=False)
     await firm.accuse(faulty)

@@ -76,13 +76,16 @@ class Fleet:
         self.hurry.set()
 
     async def allot(self, firm: str, applicant: Apply) -> int:
-        """It waits for as long as the firm has no number left."""
+        """Raises ValueError if the firm has no number left."""
         began = time.monotonic()
         while True:
             async with self._turns[firm]:
-                number = await self._try_to_allot(firm, applicant, time.monotonic() - began < _PATIENCE_S)
+                patient = time.monotonic() - began < _PATIENCE_S
+                number = await self._try_to_allot(firm, applicant, patient)
             if number is not None:
                 return number
+            if not patient:
+                raise ValueError(f"all {len(numbering.NUMBERS)} of its numbers are in use, or lately were")
             await asyncio.sleep(PERIOD_S)
 
     async def review(self) -> None:
@@ -154,7 +157,8 @@ class Fleet:
         tenure = self._standing.tenures.get(server, Tenure())
         if tenure.allotted is not None and tenure.allotted not in heard:
             if self._unheard_s(tenure.allotted) >= _LOST_S:  # It ended before it served.
-                await self._standings.swap(server, tenure, replace(tenure, allotted=None))
+                presence = tenure.presence if tenure.latest else "left"
+                await self._standings.swap(server, tenure, replace(tenure, allotted=None, presence=presence))
         elif tenure.latest in heard or self._read_at < time.monotonic() - _VACANT_S:
             return
         elif tenure.presence == "leaving" and silent_s >= _VACANT_S:
