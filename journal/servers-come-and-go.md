@@ -90,6 +90,11 @@ So a coordinator saves each doubt that it hears in that server's tenure, which k
 
 **Not tried:** one epoch for each firm in place of the growing sets. A doubt arises at a server that may reach no store, so it would still need a name of its own until it had been counted.
 
+## Resting links are gone
+
+With over 96 links, a coordinator let the idle ones report a quarter as often. A cell has 72 to 96 links at 24 firms, where that never applied. At 96 firms it has about 288.
+One idle coordinator with 288 hollow servers took 0.13 of a core with resting links and 0.18 without (M, three readings of 6 s each, all within 0.01). A link that carries work never rested, so a busy cell loses less, and that did not pay for an exception in every rule about silence.
+
 ## Roll-outs
 
 A change to a model that fewer of a firm's servers hold is refused, unless the operator says `--shrink`. Counting, and not requiring every server, lets a firm start new servers with the new model beside its old ones.
@@ -98,4 +103,5 @@ A change to a model that fewer of a firm's servers hold is refused, unless the o
 
 - `test_nothing_is_sent_to_a_stranger_at_a_twins_address`: the case of another firm is as before. In the other, the firm's own server 2 sat at the listed address of server 1, which is now in order. `test_nothing_is_sent_to_a_twin_that_the_settings_do_not_lead_to` replaces it.
 - `test_two_machines_with_one_number…`, `test_a_second_server_with_the_same_number…` and the servers of `test_doubts.py` now say `server = 0`, which was the default.
+- Gone with resting links: `test_resting.py`, `test_a_resting_server_is_excused_only_for_its_rest`, and the resting cases of two tests of mute servers. Their other cases stay.
 - `test_a_server_that_vanishes_is_missed…` puts the server into the store as a coordinator would, since gateways no longer list it.

@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import time
 from collections import Counter
 
 import numpy as np
@@ -13,7 +12,6 @@ from enbanc.coordinator.firms.links import Downlink
 from enbanc.coordinator.placement.servers import SERVER, keeper
 from enbanc.sockets import open_listeners
 from enbanc.wire import address
-from enbanc.wire.link import ServerReport
 from tests.coordinator.court import HELLO, Court, until
 
 
@@ -47,17 +45,3 @@ async def test_the_newest_caller_is_greeted_ahead_of_those_that_have_given_up(co
     await asyncio.wait([running])
     for each in silent:
         each.close()
-
-
-async def test_a_resting_server_is_excused_only_for_its_rest(court: Court, monkeypatch):
-    monkeypatch.setattr("enbanc.wire.link.REST_S", 600)
-    await court.join(HELLO)
-    await until(lambda: court.panel.seats)
-    line = court.links.servers["a", 0]
-    line.on_message(ServerReport(rests=True))
-    line.heard_at -= 3
-    assert line.state == "serving"
-    later = time.monotonic() + 603
-    with monkeypatch.context() as patched:
-        patched.setattr(time, "monotonic", lambda: later)
-        assert line.state == "silent"

@@ -76,13 +76,12 @@ async def test_a_loop_is_saturated_only_while_every_turn_has_work():
     assert not all([(await nap(0.1))[1] for _ in range(5)])
 
 
-@pytest.mark.parametrize("rests", [False, True])
-async def test_a_silence_counts_unless_the_link_rests(court: Court, rests: bool) -> None:
+async def test_a_servers_silence_counts(court: Court) -> None:
     server = await court.join(HELLO)
     await until(lambda: court.links.servers)
     [line] = court.links.servers.values()
-    server.send(ServerReport(passes=1, rests=rests))
+    server.send(ServerReport(passes=1))
     await until(lambda: line.status().passes)
     keeper = Timekeeper(court.store, court.links, Mock(gateways=lambda _: []), Mock(held=[]), None, None)
     keeper._sample(time.monotonic() + 3600, 0, Cause.ROUNDS)
-    assert (line.status().rests, "a/0" in keeper.spent.mute) == (rests, not rests)
+    assert "a/0" in keeper.spent.mute

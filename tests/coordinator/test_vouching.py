@@ -65,7 +65,7 @@ async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
     """The rosters differ in a weight. The second firm's server heartbeats, and answers nothing."""
     old, new, coordinator = Rig([1, 1]), Rig([2, 1]), coordinator_of(court)
     user = await court.store.accounts.add_user("ada", "a")
-    lines = [SimpleNamespace(alive_at=0.0, payload_at=0.0, working_at=0.0) for _ in range(2)]
+    lines = [SimpleNamespace(heard_at=0.0, payload_at=0.0, working_at=0.0) for _ in range(2)]
     new.engine.tenancy.leases[1, 0] = None
     new.engine.limit(1, 1000)
     for lane, rig in enumerate((old, new)):
@@ -79,7 +79,7 @@ async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
         coordinator._sessions.adopt(await court.store.sessions.read(session), panel, 0)
         rig.run(steps=10)
         rig.run(links=[0], steps=100)
-    lines[0].alive_at = lines[0].payload_at = lines[1].alive_at = old.now
+    lines[0].heard_at = lines[0].payload_at = lines[1].heard_at = old.now
     monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: old.now, thread_time=float))
     feeds = Feeds(lambda _: None, lambda: None, lambda: None)
     well: dict[str, list[str]] = {old.roster.id: [], new.roster.id: []}

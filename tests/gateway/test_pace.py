@@ -141,20 +141,18 @@ def test_a_firm_that_reads_a_contract_again_is_not_said_to_stall() -> None:
 @pytest.mark.parametrize(
     ("views", "said"),
     [
-        ([(0.9, False), (0, False)], ""),
-        ([(0.9, False), (0.8, False)], "80%"),
-        ([(0.9, False), (0, True)], "90%"),
-        ([(0.9, False), (0, None)], "90%"),
-        ([(0.4, True), (0.4, True)], ""),
+        ([(0.9, True), (0, True)], ""),
+        ([(0.9, True), (0.8, True)], "80%"),
+        ([(0.9, True), (0, False)], "90%"),
     ],
 )
 def test_a_server_is_mute_only_if_no_coordinator_that_listens_hears_it(
-    views: list[tuple[float, bool | None]], said: str
+    views: list[tuple[float, bool]], said: str
 ) -> None:
-    """A view is a share of silence, and whether the link rests, or None if there is no link."""
+    """A view is a share of silence, and whether there is a link."""
 
-    def seen(n: int, number: int, share: float, rests: bool | None) -> View:
-        found = moment(n, [server("a"), *[server("a", 1, rests=bool(rests))] * (rests is not None)], {})
+    def seen(n: int, number: int, share: float, is_linked: bool) -> View:
+        found = moment(n, [server("a"), *[server("a", 1)] * is_linked], {})
         found.status.coordinator, found.status.spent.mute = f"c{number}", {"a/1": n * share} if share else {}
         return found
 

@@ -77,19 +77,6 @@ class Channel(asyncio.Protocol, Generic[_Message]):
         self._silent_s = 0.0
         """For how long we will have written nothing by the next beat, in whole beats."""
         self._revocations = b""
-        self._resting_until = 0.0
-
-    @property
-    def alive_at(self) -> float:
-        """As `heard_at`, but a silence that was agreed does not count."""
-        return max(self.heard_at, min(time.monotonic(), self._resting_until))
-
-    def rest(self, seconds: float) -> None:
-        """Both ends have agreed to need no heartbeat for so long."""
-        self._resting_until = time.monotonic() + seconds
-        if self._timer and self._transport:
-            self._timer.cancel()
-            self._timer = asyncio.get_running_loop().call_later(until_tick(seconds + BEAT_S), self._beat)
 
     def on_open(self) -> None:
         pass

@@ -112,8 +112,6 @@ class ServerStatus(msgspec.Struct, gc=False):
     """How much longer one more token makes its pass, or 0 if it has not measured that."""
     read_apart: int = 0
     """The part of `read` that was long texts."""
-    rests: bool = False
-    """Whether its link is idle by agreement, and so shows neither that it runs nor that it stalls."""
     twin_faults: dict[int, LinkFault] = {}
     guest: bool = False
     """Whether it is not of this coordinator's cell. It is new, or has moved and still has sessions here."""
@@ -121,7 +119,7 @@ class ServerStatus(msgspec.Struct, gc=False):
 
 FIGURES = frozenset(
     {"bytes_in", "passes", "scored", "read", "read_apart", "token_s", "answers", "waited_s", "stalls"}
-    | {"cache", "delays", "taken", "alarms", "false_alarms", "rests", "twin_faults"}
+    | {"cache", "delays", "taken", "alarms", "false_alarms", "twin_faults"}
 )
 """The fields of a `ServerStatus` whose changes are no news. A gateway asks for them with a `Survey`."""
 

@@ -23,7 +23,6 @@ MAX_MESSAGE = 1 << 20
 MAX_REQUEST = 1 << 30
 MAX_ANSWER = 1 << 28
 MAX_MODELS = 16
-REST_S = 1.5
 MAX_QUEUE = 1 << 30
 
 _Name = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -152,8 +151,6 @@ class ServerReport(msgspec.Struct, tag=2):
     """By handle, for this coordinator's long reads: the tokens that are read, and the time left, or 0."""
     in_long_pass: bool = False
     """Whether it is in a pass that it expected to be long, and that is not overdue."""
-    rests: bool = False
-    """Whether its next report comes `REST_S` later than usual. Neither end need say anything meanwhile."""
     twin_faults: dict[Twin, LinkFault] = {}
     """What is wrong now with its links to its twins."""
     hung: bool = False
@@ -225,8 +222,6 @@ class Echo(msgspec.Struct, tag=9):
     """If the report asked for it."""
     clock: Annotated[float, Meta(ge=0, le=1e12)] = 0.0
     """The coordinator's Unix time, by which the firms keep their turns in step."""
-    may_rest: bool = False
-    """The coordinator has so many links that it would rather hear less often from idle ones."""
 
 
 class Doubts(msgspec.Struct, tag=13):

@@ -5,7 +5,6 @@ import contextlib
 import gc
 import itertools
 import math
-import random
 import sys
 import time
 from collections import deque
@@ -83,7 +82,6 @@ from enbanc.worker.watched import Calls, Unsound
 
 _INBOX: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 _REPORT_S = 0.5
-_RESTING_TURNS = 1 + round(link.REST_S / _REPORT_S)
 _FOLLOW_S = 1.0
 _PROBE_S = 10.0
 """How often all the probes are scored, busy or idle. A short one follows every pass."""
@@ -488,25 +486,12 @@ class Uplink(Channel[ToWorker]):
         self._window = Window(least=16 << 10, first=32 << 10, most=link.MAX_ANSWER, target_s=0.25)
         """For answers, in bytes. What waits here and not on the link can still be dropped or overtaken."""
         self._round_trip_s = math.inf
-        self._turn, self._has_rested = random.randrange(_RESTING_TURNS), False
-        """Resting links report at different turns, so some coordinator can always vouch for this server."""
 
     def report(self, work: ServerReport, pass_s: float) -> None:
-        now = time.monotonic()
-        idle = now - self.payload_at > link.REST_S and not (
-            work.asks_cover or work.load.leaving or work.doubts
-        )
-        rests = idle and self.echo.may_rest
-        self._turn = (self._turn + 1) % _RESTING_TURNS
-        if rests and self._turn and self._has_rested:
-            return
-        self._has_rested = rests and not self._turn
         if (quickest_s := self._round_trip_s + pass_s) < math.inf:
             work = replace(work, quickest_s=quickest_s, round_trip_s=self._round_trip_s)
         unread = self._worker.scorer.progress(self._feeds.values())
-        self.send(replace(work, sent_at=now, unread=unread, rests=self._has_rested))
-        if self._has_rested:
-            self.rest(link.REST_S)
+        self.send(replace(work, sent_at=time.monotonic(), unread=unread))
 
     def answer(self, frames: bytes) -> None:
         self.write(frames)

@@ -87,7 +87,7 @@ class Evaluations:
             seats = {
                 link: seat
                 for link, seat in panel.seats.items()
-                if seat.firm == firm and now - seat.line.alive_at < SILENCE_S
+                if seat.firm == firm and now - seat.line.heard_at < SILENCE_S
             }
             willing = {link: seat for link, seat in seats.items() if seat.line not in poll.refusals}
             unasked = [link for link, seat in willing.items() if (seat.line, seat.lane) not in poll.lanes]

@@ -66,8 +66,6 @@ from enbanc.wire.texts import Found
 from enbanc.wire.twins import Doubt
 from enbanc.wire.versions import OtherVersions
 
-FEW_LINKS = 96
-"""With more, what the idle ones cost begins to count: journal/five-times.md."""
 _INBOX: msgspec.msgpack.Decoder[FromWorker] = msgspec.msgpack.Decoder(FromWorker)
 _REPLACEABLE_S = 1.0
 _AWAY_S = 1.25
@@ -325,8 +323,6 @@ class Downlink(Channel[FromWorker]):
                 self.working_at = self.heard_at if message.in_long_pass else self.working_at
                 self._links.hear_doubts(self.hello.firm, message.doubts)
                 self._echo(message)
-                if message.rests:
-                    self.rest(link.REST_S)
                 for lane, (panel, seat) in self._lanes.items():
                     panel.engine.expect(seat, message.quickest_s)
                     panel.engine.set_clock(time.time() - time.monotonic())
@@ -527,10 +523,6 @@ class Downlink(Channel[FromWorker]):
     def is_refused(self) -> bool:
         return bool(self._objection)
 
-    @property
-    def rests(self) -> bool:
-        return self._report.rests
-
     def for_costs(self) -> list[costs.Server]:
         """Nothing unless it has a seat."""
         lags = [lag for panel, seat in self._lanes.values() if (lag := panel.engine.lag(seat))]
@@ -539,13 +531,13 @@ class Downlink(Channel[FromWorker]):
         part = self._links.directory.part(self.hello.firm, self.hello.server)
         return [costs.Server(self.hello.firm, self._report, lags[-1], part)]
 
-    def status(self, *, with_offers: bool = True) -> ServerStatus:
+    def status(self) -> ServerStatus:
         assert self.hello is not None
         hello, report = self.hello, self._report
         waits = [self._past_waits, *(panel.seats[seat].waits for panel, seat in self._lanes.values())]
         for wait in waits:
             wait.note_stall(time.monotonic())
-        shown = with_offers and (hello.firm, hello.server) not in self._links.disputed
+        shown = (hello.firm, hello.server) not in self._links.disputed
         offers = [offer for offer in hello.offers if shown and self._is_usable(offer)]
         return ServerStatus(
             firm=hello.firm,
@@ -572,7 +564,6 @@ class Downlink(Channel[FromWorker]):
             alarms=report.alarms,
             false_alarms=report.false_alarms,
             release=hello.release,
-            rests=self.rests,
             twin_faults=report.twin_faults,
             guest=self._links.directory.is_guest(hello.firm, hello.server),
         )
@@ -591,7 +582,7 @@ class Downlink(Channel[FromWorker]):
 
     def _echo(self, report: ServerReport) -> None:
         cover = self._cover() if report.asks_cover else None
-        self.send(Echo(report.sent_at, cover, time.time(), len(self._links.servers) > FEW_LINKS))
+        self.send(Echo(report.sent_at, cover, time.time()))
 
     def _cover(self) -> Cover:
         assert self.hello is not None

@@ -37,9 +37,6 @@ class Line(Protocol):
     working_at: float
     publishers: dict[int, Publisher]
 
-    @property
-    def alive_at(self) -> float: ...
-
     def write(self, frames: bytes) -> None: ...
 
 
@@ -160,9 +157,9 @@ class Panel:
         owed_since = self.engine.owed_since(link)
         if owed_since is None:
             seat.proven, seat.waits.since = True, None
-            return seat.line.alive_at
+            return seat.line.heard_at
         worked_at = max(seat.line.payload_at, seat.line.working_at)
-        return min(seat.line.alive_at, max(owed_since, worked_at)) if seat.proven else worked_at
+        return min(seat.line.heard_at, max(owed_since, worked_at)) if seat.proven else worked_at
 
     def roll_call(
         self, now: float, well_at: Mapping[str, float] | None = None
@@ -204,7 +201,7 @@ class Panel:
             if seats[seat.firm] > 1 and since is None:
                 servers[seat.name] = max(line.heard_at, idle_at)
             elif seats[seat.firm] > 1 and since is not None:
-                servers[seat.name] = min(line.alive_at, max(line.payload_at, line.ponged_at, since))
+                servers[seat.name] = min(line.heard_at, max(line.payload_at, line.ponged_at, since))
         return dict(zip(self.firms, latest, strict=True)) | servers
 
     def _lags(self, now: float, well_at: Mapping[str, float]) -> dict[str, float]:

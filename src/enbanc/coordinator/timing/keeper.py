@@ -28,7 +28,7 @@ _SAMPLE_S = 0.1
 _MANY = 50
 """With so many sessions a coordinator's time is dear, and it takes half as many samples."""
 _MUTE_S = 0.65
-"""A server or gateway that runs, and whose link works, is heard twice a second unless that link rests."""
+"""A server or gateway that runs, and whose link works, is heard twice a second."""
 _LONG_WRITE_S = 0.15
 _NAMES = [cause.name.lower() for cause in Cause]
 _log = structlog.get_logger()
@@ -87,8 +87,8 @@ class Timekeeper:
             self._woke_at = now
         since = now - _MUTE_S if self._woke_at < now - _MUTE_S else -np.inf
         for (firm, number), server in self._links.servers.items():
-            if not server.rests and server.alive_at < since:
-                _add(spent.mute, [(f"{firm}/{number}", self._mute_s(server.alive_at, now))])
+            if server.heard_at < since:
+                _add(spent.mute, [(f"{firm}/{number}", self._mute_s(server.heard_at, now))])
         gateways = {}
         for gateway, heard_at, is_busy in self._audience.gateways(now):
             if heard_at < since or is_busy:
@@ -119,7 +119,7 @@ class Timekeeper:
 
 def _mute_firms(panel: Panel, since: float) -> Flags:
     """Those that are silent, or of which no server has been heard since then."""
-    heard = {seat.firm for seat in panel.seats.values() if seat.line.alive_at >= since}
+    heard = {seat.firm for seat in panel.seats.values() if seat.line.heard_at >= since}
     return np.array([at not in heard or firm in panel.silent for at, firm in enumerate(panel.firms)])
 
 

@@ -267,10 +267,7 @@ def _silences(first: Status, view: View) -> dict[str, float]:
     """In seconds, for each server that this coordinator was listening for."""
     found = {name: seconds for name, seconds in _growth(first.spent.mute, view.status.spent.mute) if seconds}
     for server in view.servers:
-        if server.rests:
-            found.pop(f"{server.firm}/{server.server}", None)
-        else:
-            found.setdefault(f"{server.firm}/{server.server}", 0)
+        found.setdefault(f"{server.firm}/{server.server}", 0)
     return found
 
 
