@@ -3,10 +3,10 @@
 import asyncio
 import json
 import random
-import subprocess
 
 import jsonschema
 import msgspec
+import psutil
 import pytest
 
 from enbanc.constraints.guide import Guide, Speller
@@ -22,9 +22,10 @@ ENDLESS = {"structured_outputs": {"json": {"enum": ["a" * 60 + "!"], "pattern": 
 
 
 @pytest.fixture
-def compilers(monkeypatch: pytest.MonkeyPatch) -> list[subprocess.Popen]:
-    started, start = [], compiling._start
-    monkeypatch.setattr(compiling, "_start", lambda: started.append(start()) or started[-1])
+def compilers(monkeypatch: pytest.MonkeyPatch) -> list[compiling.Parent]:
+    """Its parent, for each that has started."""
+    started, fork = [], compiling.Parent.fork
+    monkeypatch.setattr(compiling.Parent, "fork", lambda parent: started.append(parent) or fork(parent))
     return started
 
 
@@ -87,11 +88,20 @@ async def test_an_endless_one_holds_up_nobody_and_ends_with_its_request(
     monkeypatch.setattr(compiling, "_PROCESSOR_S", 600)
     endless = asyncio.create_task(refusal(rig, **ENDLESS))
     await until(lambda: compilers)
+    await until((parent := psutil.Process(compilers[0]._running[0].pid)).children)
+    [process] = parent.children()
     await rig.user.create()
     await (await rig.client("Bo")).create(**YES_OR_NO)
-    assert compilers[0].poll() is None
+    assert process.is_running()
     endless.cancel()
-    await until(lambda: compilers[0].poll() is not None)
+    await until(lambda: not process.is_running())
+
+
+async def test_compiling_goes_on_after_its_parent_process_has_died(rig: Rig, compilers: list) -> None:
+    await rig.user.create(**YES_OR_NO)
+    compilers[0]._running[0].kill()
+    compilers[0]._running[0].wait()
+    await rig.user.create(bad_words=["shall"])
 
 
 async def test_one_that_takes_too_long_is_refused_and_not_tried_again(
@@ -167,3 +177,18 @@ async def test_a_later_hide_takes_back_a_waiting_session_whose_constraint_shows_
     await rig.user.create("Zorblat pays", mask={"hide": ["Zorblat"]})
     states = [(await rig.user.get(f"/v1/sessions/{each}"))["state"] for each in (waiting, other)]
     assert states == ["failed", "running"]
+
+
+async def test_a_firm_that_takes_no_guided_session_has_them_refused_and_no_other(rig: Rig) -> None:
+    rig.puppet.offer({"firm-01": ["model-1"]})
+    rig.puppet.servers = [msgspec.structs.replace(rig.puppet.servers[0], guided=False)]
+    rig.puppet.report([])
+
+    async def refused() -> bool:
+        async with rig.user.request("POST", "/v1/sessions", json={"prompt": "Is it?", **YES_OR_NO}) as reply:
+            return reply.status == 400
+
+    await until(refused)
+    error = await refusal(rig, bad_words=["shall"])
+    assert (error["code"], "firm-01" in error["message"]) == ("guided_refused", True)
+    await rig.user.create()

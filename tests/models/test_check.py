@@ -90,6 +90,10 @@ class LowCutoffs(Selecting):
         lists = super().select(batch, banned)
         return lists._replace(cutoffs=lists.cutoffs * 0.99)
 
+class Unconstrained(Selecting):
+    def select_allowed(self, batch, banned, allowed):
+        return self.select(batch, banned)
+
 class Garbled(Sound):
     def probabilities(self, handle, prefix):
         row = np.full(self.vocabulary.size, 1e-8, np.float32)
@@ -139,6 +143,7 @@ def test_a_standin_passes():
         ("OwnBans", {"selects by the decoding rule"}),
         ("Unpenalised", {"selects by the decoding rule"}),
         ("LowCutoffs", {"selects by the decoding rule"}),
+        ("Unconstrained", {"selects by the decoding rule"}),
         ("Garbled", {"loss on built-in text"}),
         ("Unsteady", {"same after a restart"}),
     ],

@@ -19,6 +19,7 @@ from enbanc.client import Client
 from enbanc.domain.settings import Reconstruction
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
+from tests.models.tiny import TEMPLATE, add_conventions, save_tiny
 from tests.promises.witness import Witness, reference, request, until
 
 SHORT = Annotated[str, pydantic.Field(max_length=30)]
@@ -61,6 +62,7 @@ async def test_each_kind_of_constraint_gives_the_references_text(shared_cluster:
         )
 
 
+@pytest.mark.filterwarnings("ignore:.*deprecated")
 def test_a_stock_client_gets_a_typed_object_on_every_route(shared_cluster: Cluster) -> None:
     asked, messages = {"model": "enbanc"}, [{"role": "user", "content": "Review the payment clause."}]
     with openai.OpenAI(
@@ -153,3 +155,23 @@ def _short(cluster: Cluster) -> str:
     return client.generate(
         "The Licensee", structured_outputs={"json": SCHEMA}, reconstruction="uniform", k=4
     ).id
+
+
+@pytest.mark.heavy
+async def test_real_networks_with_other_end_tokens_than_the_rosters_give_the_references_text(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    pytest.importorskip("torch")
+    flags = []
+    for firm, ends in enumerate([(0, 1), (0, 1, 300)]):  # The second's own tokenizer has no bytes for 300.
+        save_tiny(tmp_path / str(firm), seed=firm)
+        add_conventions(tmp_path / str(firm), TEMPLATE.replace("<think>", ""), ends)
+        flags += ["--model", str(tmp_path / str(firm))]
+    messages = [{"role": "user", "content": "Review the clause."}]
+    bodies = [
+        {"messages": messages, "seed": seed, "max_tokens": 150, "top_p": 1 - seed % 2 / 5, **asked}
+        for seed, (asked, _) in enumerate(KINDS)
+    ]
+    async with Witness(start_cluster(Conditions((Firm(weight=3), Firm())), *flags)) as user:
+        await user.assert_right(transcripts := await user.write(bodies))
+    assert all(fits(each.text) for (_, fits), each in zip(KINDS[:3], transcripts, strict=False))

@@ -11,6 +11,7 @@ import msgspec
 import typer
 from typer import Argument, Option
 
+from enbanc.cli import guiding
 from enbanc.cli.console import messages, orderly
 from enbanc.domain.settings import Reconstruction
 from enbanc.lab.bench import batch, builtin, heavy, overload
@@ -47,6 +48,7 @@ def bench(
     ] = False,
     reconstruction: Annotated[Reconstruction | None, Option(help="For every request.")] = None,
     k: Annotated[int | None, Option("--k", min=1, help="For every request.")] = None,
+    schema: guiding.Schema = None,
     seed: Annotated[int | None, Option(min=0, help="Fixes the requests.", show_default="random")] = None,
     json: Annotated[Path | None, Option(help="Write every figure and session to this file.")] = None,
     warm_up: Annotated[float | None, Option(min=0, help="Seconds before the window.")] = None,
@@ -72,7 +74,13 @@ def bench(
 
     Most built-in workloads warm up for 20 s, with a 90 s window and a 40 s limit. A file plays to its end.
     """
-    overrides = {"reconstruction": reconstruction, "k": k, "mask": mask or None}
+    outputs = guiding.structured_outputs(schema, None, None)
+    overrides = {
+        "reconstruction": reconstruction,
+        "k": k,
+        "mask": mask or None,
+        "structured_outputs": outputs,
+    }
     kind, _, cases = workload.partition(":")
     timing = heavy.TIMING if kind == "heavy" else _TIMINGS.get(workload, _TO_THE_END)
     if plot and not (workload == "overload" and importlib.util.find_spec("matplotlib")):

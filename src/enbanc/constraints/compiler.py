@@ -1,18 +1,10 @@
 """From what a request asks for to the automaton that is stored. See journal/guided-output.md.
 
-Its work is bounded only by the automaton's size. So a gateway runs it as a process, which it can end.
+Its work is bounded only by the automaton's size. So a gateway runs it through `process.py`.
 """
 
-import gc
 import json
-import os
 import re
-import resource
-import signal
-import sys
-from typing import NoReturn
-
-import msgspec
 
 from enbanc.constraints.automaton import ACCEPTS, MAX_BYTES, pack
 from enbanc.constraints.hidden import Hidden
@@ -24,7 +16,6 @@ from enbanc.constraints.values import Values
 from enbanc.domain.constraints import Job
 from enbanc.domain.thought import Thought
 
-_MEMORY = 1 << 30
 _NEGATES = re.compile('"(?:not|oneOf|if)":').search
 _BLANK = r"[\s\x1c-\x1f\x85]"
 """Python strips these from both sides of a thought."""
@@ -78,33 +69,3 @@ def _after_thought(start: Node, thought: Thought) -> Node:
     embed(start, matching(f"(?s).*{closing}").without(matching(f"(?s).*{closing}.+")), closed)
     embed(closed, blanks, answer)
     return answer
-
-
-def _out_of_time(*_: object) -> NoReturn:
-    raise too_large()
-
-
-def main() -> None:
-    """Reads a job, and writes its automaton or, in a list, why it has none. It is given its seconds."""
-    seconds = int(sys.argv[1])
-    gc.disable()
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    resource.setrlimit(resource.RLIMIT_CPU, (2 * seconds, 2 * seconds))
-    signal.signal(signal.SIGPROF, _out_of_time)
-    job = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job)
-    if sys.platform == "linux":  # Others do not enforce it.
-        resource.setrlimit(resource.RLIMIT_DATA, (_MEMORY, _MEMORY))
-    result: bytes | list[str]
-    try:
-        signal.setitimer(signal.ITIMER_PROF, seconds)
-        result = automaton_for(job)
-    except Unsupported as error:
-        result = [str(error)]
-    signal.setitimer(signal.ITIMER_PROF, 0)
-    sys.stdout.buffer.write(msgspec.msgpack.encode(result))
-    sys.stdout.flush()
-    os._exit(0)  # Freeing a large network would take as long again.
-
-
-if __name__ == "__main__":
-    main()

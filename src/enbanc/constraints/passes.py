@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from enbanc.constraints.guide import Follower
 from enbanc.decoding.allowed import UNGUIDED, Allowed, TokenSet
-from enbanc.decoding.arrays import Batch
+from enbanc.decoding.arrays import I64, Batch
 from enbanc.decoding.blend import EXACT
 
 
@@ -43,6 +45,10 @@ class Rules:
                     barred.append(place)
             asks["allowed"] = own
         return barred
+
+    def forced(self) -> I64:
+        """By rule, the one token that it allows, or -1."""
+        return np.array([-1, *(tokens.lowest if tokens.count == 1 else -1 for tokens, _, _ in self._numbers)])
 
     def allowed(self) -> Allowed:
         return Allowed.of(list(self._numbers)) if self._numbers else UNGUIDED

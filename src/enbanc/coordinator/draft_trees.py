@@ -4,6 +4,7 @@ So no slip in a policy can write a verdict, a firm's answer or a trunk. Numba le
 records of a read-only array, but not to its numbers, so each column is handed over by itself.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -143,6 +144,14 @@ class DraftTrees:
     def allowed(self) -> U8 | None:
         """Sets of tokens, by a node's `allowed`, until one is next added. None with no guided session."""
         return _read_only(self.__editor.sets.bits) if self.__editor.forest.followers else None
+
+    def guides(self, slots: Iterable[int]) -> list[tuple[int, bytes, int]]:
+        """Of those slots that have a constraint, as a drafter is told them."""
+        followers, rows = self.__editor.forest.followers, self.__editor.forest.slots
+        guided = filter(followers.__contains__, slots)
+        return [
+            (int(rows[at]["handle"]), followers[at].guide.packed, int(rows[at]["prompt"])) for at in guided
+        ]
 
     def add(self, parents: I64, tokens: I64) -> I64:
         """Give each parent a child with that token. Returns the children; NONE where one does not fit."""

@@ -72,6 +72,8 @@ class Lookahead:
             if guesses:
                 known = self._handles, self._vocabulary, self._passes
                 take_others(self._memory, np.frombuffer(guesses, GUESS), stronger, *known)
+        for guide in brief.guides:
+            self._model.guide(*guide)
         curves = np.frombuffer(brief.curves, CURVE)
         self._curves[: len(curves)] = curves
 

@@ -90,6 +90,8 @@ class Brief(msgspec.Struct, frozen=True, array_like=True):
     """Each `GUESS` of the first drafter, for the second. It follows them until it has made its own."""
     stronger: bytes = b""
     """Each of the second, for the first. It follows them in place of its own."""
+    guides: list[tuple[int, bytes, int]] = []
+    """For each new session with a constraint: its handle, the automaton, and the length of its prompt."""
 
 
 class Guesses(msgspec.Struct, frozen=True, array_like=True):

@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from enbanc.decoding.allowed import UNGUIDED, Allowed
 from enbanc.decoding.arrays import F32, I32, I64, Batch, Lists
 from enbanc.decoding.noise import mix
 from enbanc.jit import kernel
-from enbanc.models.base import Model
+from enbanc.models.base import Model, score_within
 
 _CACHED = 1 << 22
 
@@ -72,6 +73,7 @@ class _Paced(Model):
     def __init__(self, model: Model, pace: Pace) -> None:
         self.fingerprint, self.vocabulary, self.context = model.fingerprint, model.vocabulary, model.context
         self._model, self._pace, self._cached = model, pace, Cached()
+        self.pieces = model.pieces
 
     def probabilities(self, handle: int, prefix: I32) -> F32:
         return self._model.probabilities(handle, prefix)
@@ -81,8 +83,14 @@ class _Paced(Model):
         self._model.forget(handle)
 
     def score(self, batch: Batch) -> Lists:
+        return self._paced(batch, UNGUIDED)
+
+    def select_allowed(self, batch: Batch, banned: I32, allowed: Allowed) -> Lists:
+        return self._paced(batch, allowed)
+
+    def _paced(self, batch: Batch, allowed: Allowed) -> Lists:
         end = time.monotonic() + self._pace.seconds(self._cached.run(batch))
-        lists = self._model.score(batch)
+        lists = score_within(self._model, batch, allowed)
         time.sleep(max(end - time.monotonic(), 0))
         return lists
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from enbanc.constraints import guide
 from enbanc.drafter.core import Lookahead
 from enbanc.drafter.messages import GUESS, SESSION, Brief, Cost, Hello
 from enbanc.drafter.remote import Remote
@@ -11,6 +12,7 @@ from enbanc.models.flat import FlatModel
 
 def warm() -> None:
     keep_freed_memory()
+    guide.warm()
     model, cost, session = FlatModel(), Cost(1, 1), np.ones(1, SESSION)
     drafter, session["room"], session["horizon"] = Lookahead(model, cost), 4, 3
     remote = Remote(Hello(model.fingerprint, model.vocabulary, model.context, cost), drafter.follow)

@@ -22,7 +22,11 @@ from enbanc.worker.status.local import ask_locally
 _ASKED_AT_ONCE = 200
 _STATES = {"user": "busy", "nice": "busy", "system": "busy", "irq": "busy", "softirq": "busy", "idle": "idle"}
 _STATES |= {"iowait": "awaiting_disk", "steal": "taken_by_host"}
-_HELPERS = {"enbanc.drafter": "drafter", "enbanc.masking.detect.process": "masking"}
+_HELPERS = {
+    "enbanc.drafter": "drafter",
+    "enbanc.masking.detect.process": "masking",
+    "enbanc.constraints.process": "compiler",
+}
 """The roles of the modules that nodes run in processes of their own."""
 
 Kind = Literal["usage", "activities"]

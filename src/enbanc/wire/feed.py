@@ -101,6 +101,8 @@ class ServerStatus(msgspec.Struct, gc=False):
     max_entries: int = 0
     """The most tokens that it discloses for one session and position."""
     evaluations: Stance = "blended"
+    guided: bool = True
+    """Whether it scores sessions that have a constraint."""
     delays: Delays = Delays()
     """Since the server connected."""
     taken: int = 0

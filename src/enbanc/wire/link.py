@@ -76,6 +76,8 @@ class Hello(msgspec.Struct, tag=1):
     process: Annotated[int, Meta(ge=1, le=2**63 - 1)]
     """Chosen at random when it starts. Only one process at a time is seated under a server's number."""
     evaluations: Stance = "blended"
+    guided: bool = True
+    """Whether it scores sessions that have a constraint."""
     accused: tuple[Accused, ...] = ()
     """Those that it holds. They come with it, so that it is not seated first."""
     linked: tuple[_Name, ...] = ()

@@ -528,6 +528,7 @@ class Uplink(Channel[ToWorker]):
             process=worker.dialler.process,
             has_served=worker.has_served,
             evaluations=config.evaluations,
+            guided=config.guided_entries != 0,
             accused=tuple(worker.accusations.held),
             linked=worker.dialler.linked,
             doubts=worker.scorer.exchange.doubts,

@@ -117,7 +117,7 @@ async def test_searchers_pass_on_errors_and_end_when_idle(monkeypatch: pytest.Mo
 
 
 async def test_a_request_is_refused_if_no_searcher_starts(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(searchers, "_parent", searchers._Parent())
-    monkeypatch.setattr(searchers.sys, "executable", "false")
+    monkeypatch.setattr(searchers, "_parent", searchers.Parent(searchers.process.__name__))
+    monkeypatch.setattr("sys.executable", "false")
     with pytest.raises(ApiError, match="cannot search"):
         await Searchers().run(ADA, find, [])

@@ -559,6 +559,7 @@ class Downlink(Channel[FromWorker]):
             cache=report.cache,
             max_entries=hello.max_entries,
             evaluations=hello.evaluations,
+            guided=hello.guided,
             delays=self._delays,
             taken=report.taken,
             alarms=report.alarms,

@@ -91,6 +91,9 @@ class Drafts:
 
     def _make_room(self, slot: int) -> None:
         self._texts.renew(slot, int(self._trees.trunks.room[slot]) * isinstance(self._drafter, Guarded))
+        if isinstance(self._drafter, Guarded):
+            for guide in self._trees.guides([slot]):
+                self._drafter.guide(*guide)
 
     def _forget(self, slot: int) -> None:
         if self._drafter and (self._told[slot]["size"] or isinstance(self._drafter, Guarded)):
@@ -139,12 +142,13 @@ class Drafts:
         hints, drafted = new_hints(nodes, trunks, self._evidence, self._odds, self.shapes).tobytes(), b""
         has_told = bool(hints)
         if isinstance(first, Remote):
-            limits = first.context, sys.maxsize
+            limits, untold = (first.context, sys.maxsize), self._told["size"] == 0
             sessions, tokens = changed_sessions(nodes, trunks, self.shapes, self._told, *limits)
             drafted, checked = (first.take_guesses(), checker.corrections()) if checker else (b"", b"")
             if has_told := bool(len(sessions) or hints or checked):
-                drawn = self._curves(second=False)
-                first.tell(Brief([], sessions.tobytes(), tokens.tobytes(), hints, drawn, stronger=checked))
+                news = sessions.tobytes(), tokens.tobytes(), hints, self._curves(second=False)
+                guides = self._trees.guides(np.flatnonzero(untold & (self._told["size"] > 0)).tolist())
+                first.tell(Brief([], *news, stronger=checked, guides=guides))
         if checker:
             checker.report(self.shapes, hints, self._curves(second=True), drafted)
         if has_told:

@@ -87,7 +87,14 @@ class Coordinators:
         return owner
 
     def require_disclosure(self, roster: Roster, settings: Settings) -> None:
-        """Refuse a plain `k` above a firm's cap. A firm's cap is its most generous server's, even if away."""
+        """Refuse a plain `k` above a firm's cap. A firm's cap is its most generous server's, even if away.
+
+        Refuse a constraint if any of a firm's servers does, since the session could come to that one.
+        """
+        for server in self.feeds.servers.values() if settings.constraint else ():
+            if not server.guided and server.state != "refused" and server.firm in roster.firms:
+                message = f"{server.firm} takes no guided sessions, and no text is written without every firm"
+                raise RequestError(message, code="guided_refused")
         if settings.reconstruction is Reconstruction.EXACT:
             return
         revision, least = self._least_caps.get(roster.id, (None, None))

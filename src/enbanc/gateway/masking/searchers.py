@@ -1,18 +1,14 @@
 """Runs detection in other processes, so that it uses the machine's cores and holds up no stream."""
 
 import asyncio
-import contextlib
-import os
-import pickle
 import socket
-import subprocess
-import sys
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, TypeVar, cast
 
 import structlog
 
+from enbanc.forks import Parent, exchange, framed
 from enbanc.gateway.http.replies import ApiError
 from enbanc.jit import kernel_threads
 from enbanc.masking.detect import process
@@ -35,39 +31,7 @@ class Asker(NamedTuple):
     is_long: bool
 
 
-class _Parent:
-    """The process that forks searchers. It starts when it is first needed, and again if it has died."""
-
-    def __init__(self) -> None:
-        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
-
-    def fork(self) -> socket.socket:
-        ours, theirs = socket.socketpair()
-        with theirs, contextlib.ExitStack() as unless_sent:
-            unless_sent.callback(ours.close)
-            unless_sent.callback(self.stop)
-            self._running = self._running or _start()
-            socket.send_fds(self._running[1], [b"\0"], [theirs.fileno()])
-            unless_sent.pop_all()
-        return ours
-
-    def stop(self) -> None:
-        if running := self._running:
-            self._running = None
-            running[1].close()
-            running[0].kill()
-            running[0].wait()
-
-
-def _start() -> tuple[subprocess.Popen[bytes], socket.socket]:
-    ours, theirs = socket.socketpair()
-    command = [sys.executable, "-P", "-m", process.__name__]
-    env = os.environ | {"OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
-    with theirs:
-        return subprocess.Popen(command, stdin=theirs.fileno(), stdout=subprocess.DEVNULL, env=env), ours
-
-
-_parent = _Parent()
+_parent = Parent(process.__name__)
 
 
 class Searchers:
@@ -131,7 +95,7 @@ class Searchers:
 
     async def _answer(self, work: Callable[[_Given, Recogniser], object], given: _Given) -> object:
         """The result or the error. If a searcher has died or is stuck, a new one gets the job."""
-        job = process.framed((work, given))
+        job = framed((work, given))
         for pause_s in _PAUSES_S:
             link = None
             try:
@@ -140,7 +104,7 @@ class Searchers:
                     self._take(next(reversed(self._idle))) if self._idle and not pause_s else _parent.fork()
                 )
                 async with asyncio.timeout(process.STUCK_S):
-                    answer = await _exchange(link, job)
+                    answer = await exchange(link, job)
                 self._idle[link] = asyncio.get_running_loop().call_later(_IDLE_S, self._retire, link)
                 return answer
             except (OSError, EOFError) as error:
@@ -159,14 +123,3 @@ class Searchers:
 
     def _retire(self, link: socket.socket) -> None:
         self._take(link).close()
-
-
-async def _exchange(link: socket.socket, job: bytes) -> object:
-    loop, data, start = asyncio.get_running_loop(), bytearray(), process.LENGTH.size
-    link.setblocking(False)
-    await loop.sock_sendall(link, job)
-    while len(data) < start or len(data) < start + process.LENGTH.unpack_from(data)[0]:
-        if not (piece := await loop.sock_recv(link, 1 << 16)):
-            raise EOFError("the searcher has ended")
-        data += piece
-    return pickle.loads(data[start:])

@@ -2,24 +2,21 @@
 
 import asyncio
 import hashlib
-import os
-import subprocess
-import sys
-from concurrent.futures import ThreadPoolExecutor
+from typing import cast
 from weakref import WeakValueDictionary
 
 import msgspec
+import structlog
 
 from enbanc.domain.constraints import Job
 from enbanc.domain.request import RequestError
+from enbanc.forks import Parent, exchange, framed
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking.cache import Cache
 
-_AT_ONCE = 4
+_AT_ONCE = 8
 _PROCESSOR_S, _PATIENCE_S = 10, 60
 """The first is the limit. The second only ends a process that gets no processor."""
-_COMMAND = sys.executable, "-P", "-m", "enbanc.constraints.compiler"
-_RESULT: msgspec.msgpack.Decoder[bytes | list[str]] = msgspec.msgpack.Decoder(bytes | list[str])
 
 
 class Compiling:
@@ -28,50 +25,32 @@ class Compiling:
     def __init__(self) -> None:
         self.cache = Cache(32 << 20)
         self._one_each: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._places, self._threads = asyncio.Semaphore(_AT_ONCE), ThreadPoolExecutor(_AT_ONCE, "compile")
+        self._places, self._parent = asyncio.Semaphore(_AT_ONCE), Parent("enbanc.constraints.process")
 
     async def automaton(self, user: str, job: Job, field: str) -> bytes:
         """A refusal is remembered too, since each line of a batch may bring the same schema."""
-        key = hashlib.sha256(content := msgspec.msgpack.encode(job)).digest()
-        if (result := self.cache.get(user, key)) is None:
+        key = hashlib.sha256(msgspec.msgpack.encode(job)).digest()
+        result: bytes | str | None = self.cache.get(user, key)
+        if result is None:
             async with self._one_each.setdefault(user, asyncio.Lock()):
                 if (result := self.cache.get(user, key)) is None:
                     async with self._places:
-                        result = await self._compile(content)
+                        result = await self._compile(job)
                     self.cache.put(user, key, result, len(result))
         if isinstance(result, bytes):
             return result
-        raise RequestError(f"{field} cannot be enforced: {result[0]}", field, "unsupported_constraint")
+        raise RequestError(f"{field} cannot be enforced: {result}", field, "unsupported_constraint")
 
     def close(self) -> None:
-        self._threads.shutdown(wait=False)
+        self._parent.stop()
 
-    async def _compile(self, job: bytes) -> bytes | list[str]:
-        try:
-            process = _start()
+    async def _compile(self, job: Job) -> bytes | str:
+        """The first try may find that the parent has died."""
+        for _ in range(2):
             try:
-                return _RESULT.decode(
-                    await asyncio.shield(asyncio.wrap_future(self._threads.submit(_run, process, job)))
-                )
-            finally:
-                process.kill()  # Its client may have hung up.
-        except (OSError, msgspec.DecodeError):
-            message = "the constraint could not be compiled just now"
-            raise ApiError(503, "compiler_unavailable", message, retry_after=2) from None
-
-
-def _start() -> subprocess.Popen[bytes]:
-    """Its errors could quote the schema, so they reach no log."""
-    command, env = [*_COMMAND, str(_PROCESSOR_S)], os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-    return subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=env
-    )
-
-
-def _run(process: subprocess.Popen[bytes], job: bytes) -> bytes:
-    with process:
-        try:
-            return process.communicate(job, _PATIENCE_S)[0]
-        except subprocess.TimeoutExpired:
-            process.kill()
-            return b""
+                with self._parent.fork() as link:
+                    async with asyncio.timeout(_PATIENCE_S):
+                        return cast(bytes | str, await exchange(link, framed((job, _PROCESSOR_S))))
+            except (OSError, EOFError) as error:
+                structlog.get_logger().warning("a compiler's process was lost", reason=repr(error))
+        raise ApiError(503, "compiler_unavailable", "the constraint could not be compiled", retry_after=2)
