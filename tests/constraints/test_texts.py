@@ -100,7 +100,7 @@ def test_no_text_is_begun_that_needs_a_byte_with_no_token():
 @pytest.mark.parametrize("asked", [{"regex": "[ <a>/]{3,6}"}, {"schema": {"type": "integer"}}])
 def test_the_constraint_starts_where_a_thought_ends(opened, asked):
     marks = Thought("<a>", "</a>", opened)
-    guide = guide_for(**asked, job={"thought": marks})
+    guide = guide_for(**asked, may_think=True, job={"thought": marks})
     answer, opening = "a a" if "regex" in asked else "12", "" if opened else "<a>"
     assert fits(guide, f"{opening}any <text> at all</a>\n\n{answer}")
     assert fits(guide, answer) != opened
@@ -110,6 +110,11 @@ def test_the_constraint_starts_where_a_thought_ends(opened, asked):
         thinking, _ = Thinking(marks).after(text)
         assert thinking.phase is Phase.CLAUSE or not thinking.has_thought
         assert re.fullmatch(asked.get("regex", r"-?\d+"), thinking.held), text
+
+
+def test_models_that_do_not_think_cannot_stray_into_a_thought():
+    guide = guide_for(regex="[ <a>x]{1,5}", job={"thought": Thought("<a>", "</a>")})
+    assert [fits(guide, text) for text in (" x", "<a", " <a>x", "<a></a>x")] == [True, True, False, False]
 
 
 def test_counts_that_share_a_set_of_tokens_really_have_the_same():

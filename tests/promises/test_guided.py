@@ -17,9 +17,10 @@ import pytest
 
 from enbanc.client import Client
 from enbanc.domain.settings import Reconstruction
+from enbanc.domain.tools import Call
 from enbanc.lab.cluster import Cluster, fetch
 from enbanc.lab.conditions import Conditions, Firm
-from tests.models.tiny import TEMPLATE, add_conventions, save_tiny
+from tests.models.tiny import add_conventions, save_tiny
 from tests.promises.witness import Witness, reference, request, until
 
 SHORT = Annotated[str, pydantic.Field(max_length=30)]
@@ -34,11 +35,13 @@ class Finding(pydantic.BaseModel):
 
 SCHEMA = Finding.model_json_schema()
 PATTERN = r"Pay within [0-9]{1,2} days to [A-Z][a-z]{3,9}\."
+_is_a_call = Call("note", "{}").written().__eq__
 KINDS = [
     ({"structured_outputs": {"json": SCHEMA}}, Finding.model_validate_json),
     ({"structured_outputs": {"regex": PATTERN}}, re.compile(PATTERN).fullmatch),
     ({"structured_outputs": {"choice": ["payment", "liability"]}}, {"payment", "liability"}.__contains__),
     ({"response_format": {"type": "json_object"}}, lambda text: isinstance(json.loads(text), dict)),
+    ({"tools": [{"type": "function", "function": {"name": "note"}}], "tool_choice": "required"}, _is_a_call),
     ({"bad_words": ["the", "of"]}, lambda text: not re.search(r"(?i)\b(the|of)\b", text)),
 ]
 
@@ -78,6 +81,11 @@ def test_a_stock_client_gets_a_typed_object_on_every_route(shared_cluster: Clust
         assert response.output_parsed == finding
         with pytest.raises(openai.LengthFinishReasonError):
             client.chat.completions.parse(**chat, max_tokens=9)
+        tool = openai.pydantic_function_tool(Finding)
+        [choice] = client.chat.completions.parse(
+            **asked, messages=messages, tools=[tool], tool_choice="required"
+        ).choices
+        assert isinstance(choice.message.tool_calls[0].function.parsed_arguments, Finding)
         labels = client.completions.create(**asked, prompt="It is about", n=3, extra_body=KINDS[2][0])
         assert all(KINDS[2][1](each.text) for each in labels.choices)
 
@@ -165,7 +173,7 @@ async def test_real_networks_with_other_end_tokens_than_the_rosters_give_the_ref
     flags = []
     for firm, ends in enumerate([(0, 1), (0, 1, 300)]):  # The second's own tokenizer has no bytes for 300.
         save_tiny(tmp_path / str(firm), seed=firm)
-        add_conventions(tmp_path / str(firm), TEMPLATE.replace("<think>", ""), ends)
+        add_conventions(tmp_path / str(firm), ends=ends)
         flags += ["--model", str(tmp_path / str(firm))]
     messages = [{"role": "user", "content": "Review the clause."}]
     bodies = [

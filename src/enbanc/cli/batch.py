@@ -20,6 +20,7 @@ from enbanc.cli.prompt_files import NamedPrompt, Split, read_prompts
 from enbanc.cli.sheets import inert
 from enbanc.client import ApiError, Client, ClientError, Unreachable
 from enbanc.client.shapes import Batch
+from enbanc.domain.tools import Call
 from enbanc.files import write_private
 
 app = typer.Typer()
@@ -278,6 +279,11 @@ def _sheet(records: list[Json], job: _Job) -> bytes:
     return sheet.getvalue().encode("utf-8-sig")
 
 
+def _said(message: Json) -> str:
+    calls = (Call(**call["function"]).written() for call in message.get("tool_calls", ()))
+    return (message["content"] or "") + "\n".join(calls)
+
+
 def _outcomes(record: Json) -> Iterator[tuple[str, str, str]]:
     """Each choice's text, what its reader must know of it, and its session."""
     body = record["response"]["body"]
@@ -288,7 +294,7 @@ def _outcomes(record: Json) -> Iterator[tuple[str, str, str]]:
         if "output" in choice:
             text = choice["output"][-1]["content"][0]["text"]
         else:
-            text = choice["message"]["content"] if "message" in choice else choice["text"]
+            text = _said(choice["message"]) if "message" in choice else choice["text"]
         remarks = ["cut off"] * (
             choice.get("finish_reason") == "length" or choice.get("status") == "incomplete"
         )

@@ -99,7 +99,7 @@ def main(
 def _with_stored(settings: Settings, automaton: object) -> Settings:
     """A session's own automaton has its placeholders, and gives its text whatever this release compiles."""
     if not settings.constraint:
-        raise ValueError("automaton needs the structured_outputs or bad_words that the session reports")
+        raise ValueError("automaton needs the session's structured_outputs, bad_words or tools")
     unpack(packed := msgspec.convert(automaton, bytes))
     return with_automaton(settings, packed)
 

@@ -32,6 +32,9 @@ class Options(TypedDict, total=False):
     response_format: Mapping[str, Any] | None
     structured_outputs: Mapping[str, Any] | None
     bad_words: Sequence[str] | None
+    tools: Sequence[Mapping[str, Any]] | None
+    tool_choice: str | Mapping[str, Any] | None
+    parallel_tool_calls: bool | None
     date: str | None
     chat_template_kwargs: Mapping[str, bool | int | str] | None
     reasoning_effort: str | None
@@ -93,6 +96,7 @@ class Session(_Overview, frozen=True, kw_only=True):
     automaton: bytes | None = None
     tokens: list[int]
     text: str
+    tool_calls: list[dict[str, str]] = []
     thought: str = ""
     thought_tokens: int = 0
     unknown_placeholders: list[str] = []

@@ -13,8 +13,9 @@ from enbanc.constraints.patterns import matching
 from enbanc.constraints.regular import ANY_TEXT, Language, Unsupported, too_large
 from enbanc.constraints.schemas import Document
 from enbanc.constraints.values import Values
-from enbanc.domain.constraints import Job
+from enbanc.domain.constraints import Constraint, Job
 from enbanc.domain.thought import Thought
+from enbanc.domain.tools import BEFORE_ARGUMENTS, BEFORE_NAME, END, MARK
 
 _NEGATES = re.compile('"(?:not|oneOf|if)":').search
 _BLANK = r"[\s\x1c-\x1f\x85]"
@@ -44,28 +45,50 @@ def automaton_for(job: Job) -> bytes:
 def _network(job: Job) -> Node:
     asked, start, end = job.constraint, Node(), Node(ACCEPTS)
     answer, hidden = write(start, b" ") if job.drops_space else start, Hidden(job)
-    if job.thought:
+    if job.thought and asked.may_think:
         answer = _after_thought(answer, job.thought)
+    values, calls = Values(hidden), Node()
+    if asked.tools:
+        answer.leaps.append(calls)
+        _calls(calls, asked, hidden, values, end)
+    if asked.must_call:
+        return start
     if asked.schema:
-        Values(hidden).lead(answer, Document(json.loads(asked.schema), hidden.vetted).root, end)
+        values.lead(answer, (Document(json.loads(asked.schema), hidden.vetted).root,), end)
         return start
     text = Language.of(hidden.sent(list(asked.choice))) if asked.choice else ANY_TEXT
     text = text if asked.regex is None else matching(hidden.vetted(asked.regex)).both(hidden.unchanged)
-    if marks := job.thought:  # These would be taken off the answer, or make a thought of it.
-        text = text.without(
-            matching(f"(?s)(?:{_BLANK}|{re.escape(marks.opening)}|{re.escape(marks.closing)}).*")
-        )
-    embed(answer, text.both(hidden.prose), end)
+    if job.thought and asked.has_form:  # These would be taken off the answer, or make a thought of it.
+        marks = "|".join(map(re.escape, (job.thought.opening, job.thought.closing)))
+        start_of = f"{_BLANK}|{marks}" if asked.may_think else f"{_BLANK}*(?:{marks})"
+        text = text.without(matching(f"(?s)(?:{start_of}).*"))
+    if asked.tools:
+        text = text.without(matching(MARK, search=True))
+    embed(answer, text.both(hidden.prose), Node(leaps=[end] + [calls] * (not asked.has_form)))
     return start
+
+
+def _calls(start: Node, asked: Constraint, hidden: Hidden, values: Values, end: Node) -> None:
+    named, after = write(start, BEFORE_NAME.encode()), Node()
+    for name, schema in asked.tools:
+        try:
+            root = Document(json.loads(schema), hidden.vetted).root
+            head = write(named, (json.dumps(hidden.sent(name)) + BEFORE_ARGUMENTS).encode())
+            values.lead(head, (root, root.beside({"type": "object"})), after)
+        except Unsupported as error:
+            raise Unsupported(f"in the tool {name}, {error}") from None
+    called = write(after, END.encode(), Node(leaps=[end]))
+    if not asked.calls_once:
+        write(called, b"\n", start)
 
 
 def _after_thought(start: Node, thought: Thought) -> Node:
     """A thought is free text. It ends at its first closing mark."""
-    opening, closing, blanks = re.escape(thought.opening), re.escape(thought.closing), matching("[ \n]{0,4}")
+    closing, blanks = re.escape(thought.closing), matching("[ \n]{0,4}")
     closed, answer = Node(), Node()
     if not thought.opened:
         start.leaps.append(answer)
-        embed(start, matching(f"[ \n]{{0,4}}{opening}"), start := Node())
+        start = write(start, thought.opening.encode())  # A blank before it would commit a model to thinking.
     embed(start, matching(f"(?s).*{closing}").without(matching(f"(?s).*{closing}.+")), closed)
     embed(closed, blanks, answer)
     return answer

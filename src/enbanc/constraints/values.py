@@ -43,9 +43,9 @@ class Values:
         self._rules: dict[Hashable, Rule] = {}
         self._unbuilt: list[tuple[Callable[[Case, Rule], None], Case, Rule]] = []
 
-    def lead(self, start: Node, schema: Schema, end: Node) -> None:
-        """Lead from `start` to `end` through any value that fits."""
-        self._value(start, (schema,), end)
+    def lead(self, start: Node, schemas: _Schemas, end: Node) -> None:
+        """Lead from `start` to `end` through any value that fits them all."""
+        self._value(start, schemas, end)
         while self._unbuilt:
             build, case, rule = self._unbuilt.pop()
             build(case, rule)

@@ -1,7 +1,7 @@
 """What a request can ask of the form of its text, and what a session keeps of that."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from enbanc.domain.masks import Mask
 from enbanc.domain.thought import Thought
+from enbanc.domain.tools import CallReader, Tool, ToolChoice
 
 MAX_CHARACTERS = 250_000
 """Of a schema, a regular expression, or all the choices together."""
@@ -66,12 +67,18 @@ class Constraint(msgspec.Struct, frozen=True, omit_defaults=True):
     choice: tuple[str, ...] = ()
     bad_words: tuple[str, ...] = ()
     automaton: bytes = b""
-    """What those were compiled to. It alone defines the text, and it alone reaches the firms."""
+    """What the others were compiled to. It alone defines the text, and it alone reaches the firms."""
+    tools: tuple[tuple[str, str], ...] = ()
+    """The name of each that may be called, and the schema of its arguments."""
+    must_call: bool = False
+    calls_once: bool = False
+    may_think: bool = False
+    """Whether a thought may come first. Models that do not think would never close one that they began."""
 
     @staticmethod
     def of(
         form: ResponseFormat | None, outputs: StructuredOutputs | None, bad_words: tuple[str, ...]
-    ) -> "Constraint | None":
+    ) -> "Constraint":
         """It has yet to be compiled. Raises ConstraintError."""
         field, outputs = field_of(form, outputs), outputs or StructuredOutputs()
         schemas = [outputs.json] * (outputs.json is not None) + [{"type": "object"}] * bool(
@@ -91,12 +98,36 @@ class Constraint(msgspec.Struct, frozen=True, omit_defaults=True):
         choice, words = outputs.choice or (), tuple(dict.fromkeys(map(str.strip, bad_words)))
         if len(schema) + len(outputs.regex or "") + sum(map(len, choice)) + len(choice) > MAX_CHARACTERS:
             raise ConstraintError(f"{field} can have at most {MAX_CHARACTERS:,} characters", field)
-        constraint = Constraint(schema, outputs.regex, choice, words)
-        return constraint if words or constraint.has_form else None
+        return Constraint(schema, outputs.regex, choice, words)
+
+    def with_tools(self, tools: Sequence[Tool], choice: ToolChoice, *, once: bool) -> "Constraint":
+        """Raises ConstraintError."""
+        schemas = {tool.function.name: tool.function.parameters or {"properties": {}} for tool in tools}
+        if len(schemas) < len(tools):
+            raise ConstraintError("tools: two have the same name", "tools")
+        if isinstance(choice, Tool):
+            schemas, once = (
+                {name: each for name, each in schemas.items() if name == choice.function.name},
+                True,
+            )
+        if not schemas and choice not in ("none", "auto"):
+            raise ConstraintError("tool_choice asks for a call of a function that tools lacks", "tool_choice")
+        if not schemas or choice == "none":
+            return self
+        try:
+            callable_ = tuple((name, _as_json(schema)) for name, schema in schemas.items())
+        except (ValueError, RecursionError):
+            raise ConstraintError("tools: a schema is not valid JSON", "tools") from None
+        if sum(len(schema) for _, schema in callable_) > MAX_CHARACTERS:
+            raise ConstraintError(f"tools can have at most {MAX_CHARACTERS:,} characters of schemas", "tools")
+        return msgspec.structs.replace(self, tools=callable_, must_call=choice != "auto", calls_once=once)
+
+    def call_reader(self) -> CallReader | None:
+        return CallReader(after_words=not self.has_form) if self.tools else None
 
     @property
     def has_form(self) -> bool:
-        """Whether a text that is cut short may not fit."""
+        """Whether it asks more of an answer in words than that it have no bad one."""
         return bool(self.schema or self.choice) or self.regex is not None
 
     def as_asked(self) -> StructuredOutputs | None:
@@ -106,14 +137,19 @@ class Constraint(msgspec.Struct, frozen=True, omit_defaults=True):
     def literals(self) -> list[str]:
         """All its words that the automaton may spell, which a schema's descriptions are not."""
         own = _literals(json.loads(self.schema)) if self.schema else filter(None, [self.regex])
-        return list(dict.fromkeys([*own, *self.choice, *self.bad_words]))
+        of_tools = (each for name, schema in self.tools for each in (name, *_literals(json.loads(schema))))
+        return list(dict.fromkeys([*own, *self.choice, *self.bad_words, *of_tools]))
 
 
-def field_of(form: ResponseFormat | None, outputs: StructuredOutputs | None) -> str:
+def field_of(
+    form: ResponseFormat | None, outputs: StructuredOutputs | None, tools: Sequence[Tool] = ()
+) -> str:
     """The field to name if the constraint is refused."""
     if form and form.type != "text":
         return "response_format"
-    return "bad_words" if outputs in (None, StructuredOutputs()) else "structured_outputs"
+    if outputs not in (None, StructuredOutputs()):
+        return "structured_outputs"
+    return "tools" if tools else "bad_words"
 
 
 def _as_json(schema: object) -> str:

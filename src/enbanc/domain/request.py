@@ -25,6 +25,7 @@ from enbanc.domain.settings import CHAT_RULE, SEAM_RULE, Reconstruction, Setting
 from enbanc.domain.switches import SwitchError, turns_thinking_off
 from enbanc.domain.text import ends_within_a_character
 from enbanc.domain.tokenizer import Split, Tokenizer
+from enbanc.domain.tools import HEADING, ToolChoice, Tools, described
 from enbanc.domain.turn import Effort, TemplateKwargs, Turn, today
 
 MAX_SEED = 2**53 - 1
@@ -94,6 +95,10 @@ class Sampling(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     structured_outputs: StructuredOutputs | None = None
     bad_words: BadWords = ()
     """Words that the text must not have, however they are split into tokens."""
+    tools: Tools = ()
+    tool_choice: ToolChoice = "auto"
+    parallel_tool_calls: bool = True
+    """Whether an answer may have several calls. It never does on a roster with no chat template."""
     date: datetime.date | None = None
     """For a chat template that states the date. None is today."""
     chat_template_kwargs: TemplateKwargs = msgspec.field(default_factory=dict)
@@ -197,6 +202,27 @@ def tidied(request: SessionRequest) -> SessionRequest:
     return msgspec.structs.replace(request, prompt=text, clause_start=clause_start)
 
 
+def with_tools_described(request: SessionRequest) -> SessionRequest:
+    """At the end of the system message, or before the prompt; unless they are there, as in a replay."""
+    if not request.tools:
+        return request
+    text, messages = described(request.tools), request.messages
+    if messages:
+        own = int(messages[0].role == "system")
+        if own and HEADING in messages[0].content:
+            return request
+        system = Turn("system", f"{messages[0].content}\n\n{text}" if own else text)
+        return msgspec.structs.replace(request, messages=(system, *messages[own:]))
+    if not isinstance(request.prompt, str):
+        raise RequestError("tools need a prompt of text, or messages", "tools", "unsupported_parameter")
+    if not request.prompt or request.prompt.startswith(HEADING):
+        return request
+    lead = f"{text}\n\n"
+    return msgspec.structs.replace(
+        request, prompt=lead + request.prompt, clause_start=len(lead) + request.clause_start
+    )
+
+
 def dated(request: SessionRequest, date: datetime.date | None = None) -> SessionRequest:
     """The request with its date settled. Only messages have one."""
     return msgspec.structs.replace(
@@ -216,7 +242,7 @@ def resolve(
 
     Without `limits`, only the roster's own context and vocabulary bound the request. Messages need `chat`.
     """
-    return resolve_tidied(dated(tidied(request)), roster, encode, limits, chat=chat)
+    return resolve_tidied(dated(tidied(with_tools_described(request))), roster, encode, limits, chat=chat)
 
 
 def resolve_tidied(
@@ -281,7 +307,7 @@ def resolve_tidied(
         rule=rule,
         space_in_prompt=space_in_prompt,
         thought=plan.thought and msgspec.structs.replace(plan.thought, shown=request.include_reasoning),
-        constraint=constraint,
+        constraint=constraint and msgspec.structs.replace(constraint, may_think=plan.thinks),
     )
 
 
@@ -410,13 +436,15 @@ def _prompt_tokens(prompt: str | list[int], vocabulary: Vocabulary, encode: Enco
 def _constraint(request: SessionRequest) -> Constraint | None:
     try:
         constraint = Constraint.of(request.response_format, request.structured_outputs, request.bad_words)
+        once = not (request.parallel_tool_calls and request.messages)  # A base model would call for ever.
+        constraint = constraint.with_tools(request.tools, request.tool_choice, once=once)
     except ConstraintError as error:
         raise RequestError(str(error), error.field) from None
-    for name in ("stop", "stop_at_clause_end") if constraint and constraint.has_form else ():
+    for name in ("stop", "stop_at_clause_end") if constraint.has_form or constraint.tools else ():
         if getattr(request, name):
             message = f"{name} could end the text before it has the form that you asked for; leave it out"
             raise RequestError(message, name, "unsupported_parameter")
-    return constraint
+    return None if constraint == Constraint() else constraint
 
 
 def _rule(request: SessionRequest, *, space_in_prompt: bool, guided: bool) -> int:

@@ -6,11 +6,13 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from enbanc.domain.constraints import Constraint
 from enbanc.domain.masks import CONTEXT, Masking, Terms
 from enbanc.domain.session import Session
 from enbanc.domain.settings import Settings
 from enbanc.domain.text import Fed, TextStream
 from enbanc.domain.tokenizer import Tokenizer
+from enbanc.domain.tools import MARK
 
 _in_use: WeakValueDictionary[object, Masking] = WeakValueDictionary()
 """A user may hold thousands of streams, so they keep only the masks, and those of a session share them."""
@@ -62,22 +64,22 @@ class RevealedStream(TextStream):
         self, tokenizer: Tokenizer, prompt: Sequence[int], settings: Settings, masking: Masking
     ) -> None:
         super().__init__(tokenizer, prompt, settings)
-        self._for_thought = self._for_text = _shared(masking)
-        if settings.constraint and settings.constraint.schema:  # A placeholder can stand only in a string.
+        self._plain = self._escaped = _shared(masking)
+        constraint = settings.constraint or Constraint()
+        self._is_json, self._may_call = bool(constraint.schema), bool(constraint.tools)
+        if self._is_json or self._may_call:  # In JSON, a placeholder can stand only in a string.
             masks = (
                 replace(mask, text=json.dumps(mask.text, ensure_ascii=False)[1:-1]) for mask in masking.masks
             )
-            self._for_text = _shared(replace(masking, masks=tuple(masks)))
-        self._before = (
-            "" if settings.constraint and settings.constraint.has_form else masking.prompt[-CONTEXT:]
-        )
+            self._escaped = _shared(replace(masking, masks=tuple(masks)))
+        self._before = "" if constraint.has_form or constraint.tools else masking.prompt[-CONTEXT:]
         self._own_labels = "\n".join(masking.own_labels())
         self._said = self._unclosed = ""
         self._stops_in_numbers = any(stop[:1].isdigit() for stop in settings.stop)
 
     @property
     def _masking(self) -> Masking:
-        return self._for_thought if self.gives_thought else self._for_text
+        return self._escaped if self._is_json and not self.gives_thought else self._plain
 
     @property
     def held(self) -> str:
@@ -95,7 +97,11 @@ class RevealedStream(TextStream):
         self._unclosed = self._masking.unfinished(text.removesuffix(tail)) + tail if tail else ""
         text = text.removesuffix(self._unclosed)
         self._before = (before + text)[-CONTEXT:]
-        self._said += (revealed := self._masking.reveal(text, before, self._unclosed))
+        words = ""
+        if self._may_call and not (self._is_json or self.gives_thought) and MARK in before + text:
+            cut = (before + text).index(MARK) + len(MARK) - len(before)
+            words, text, before, self._is_json = self._plain.reveal(text[:cut], before), text[cut:], "", True
+        self._said += (revealed := words + self._masking.reveal(text, before, self._unclosed))
         return Fed(taken, revealed)
 
     def unknown_placeholders(self) -> list[str]:

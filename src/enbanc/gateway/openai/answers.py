@@ -10,10 +10,11 @@ from msgspec import UNSET, UnsetType
 
 from enbanc.domain.events import Commit, Done
 from enbanc.domain.session import Session
+from enbanc.domain.tools import joined
 from enbanc.gateway.http import sse
 from enbanc.gateway.http.replies import ApiError, draining
 from enbanc.gateway.openai.running import Indexed, ended_early
-from enbanc.gateway.openai.shapes import Choice, Choices, Completion, Said, Usage
+from enbanc.gateway.openai.shapes import Called, Choice, Choices, Completion, Said, ToolCall, Usage
 
 _encode = msgspec.json.Encoder().encode
 
@@ -124,12 +125,38 @@ class Answer:
 class ChatAnswer(Answer):
     whole_object, chunk_object = "chat.completion", "chat.completion.chunk"
 
+    def __init__(self, sessions: list[Session], asked: Choices) -> None:
+        super().__init__(sessions, asked)
+        self._readers = [
+            each.settings.constraint and each.settings.constraint.call_reader() for each in sessions
+        ]
+
     def _whole_choice(self, index: int, text: str, thought: str) -> Choice:
-        return Choice(index, self._ends[index], message=Said(text, reasoning_content=thought or UNSET))
+        said = self._said(index, text, thought)
+        for call in said.tool_calls or ():
+            call.index, said.content = UNSET, said.content or None
+        return Choice(index, self._finish_reason(index), message=said)
 
     def _chunk_choice(self, index: int, text: str, thought: str) -> Choice:
-        said = Said(text, UNSET if index in self._spoken else "assistant", thought or UNSET)
-        return Choice(index, self._ends.get(index), delta=said)
+        said = self._said(index, text, thought)
+        said.role = UNSET if index in self._spoken else "assistant"
+        return Choice(index, self._finish_reason(index), delta=said)
+
+    def _said(self, index: int, text: str, thought: str) -> Said:
+        calls = []
+        if reader := self._readers[index]:
+            text, more = reader.feed(text, last=index in self._ends)
+            for number, name, arguments in joined(more).values():
+                calls.append(call := ToolCall(Called(arguments), index=number))
+                if name is not None:
+                    call.function.name, call.type = name, "function"
+                    call.id = f"call_{self.sessions[index].id}_{number}"
+        return Said(text, reasoning_content=thought or UNSET, tool_calls=calls or UNSET)
+
+    def _finish_reason(self, index: int) -> str | None:
+        """A call that is cut off says `length`, or a client would run it."""
+        reason, reader = self._ends.get(index), self._readers[index]
+        return "tool_calls" if reason == "stop" and reader and reader.calls else reason
 
 
 def _frame(data: object) -> bytes:

@@ -1,13 +1,17 @@
 """A conversation as a session's `messages` or, where the roster has no chat template, as its `prompt`."""
 
+import itertools
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
 
 from enbanc.domain.prompts import tidy
 from enbanc.domain.request import MAX_MESSAGES, RequestError
 from enbanc.domain.session import Session
-from enbanc.gateway.openai.shapes import Message
+from enbanc.domain.tools import Call, as_result
+from enbanc.gateway.openai.shapes import ChatMessage, Message
 
 _PARAGRAPH = "\n\n"
 _SEAM = 64
@@ -28,6 +32,22 @@ def sessions_named(messages: Iterable[Message], field: str) -> tuple[str, ...]:
     if len(named := tuple(filter(None, map(session_of, messages)))) > MAX_MESSAGES:
         raise RequestError(f"{field} can refer to at most {MAX_MESSAGES:,} items", field)
     return named
+
+
+def without_tools(messages: Sequence[ChatMessage]) -> list[Message]:
+    """Calls and results as plain text. Arguments that were cut off are passed on as they are."""
+    plain: list[Message] = []
+    for are_results, run in itertools.groupby(messages, lambda message: message.role == "tool"):
+        if are_results:
+            plain.append(Message("user", "\n".join(as_result(_text(message)) for message in run)))
+            continue
+        for message in run:
+            calls = [
+                Call(each.function.name or "", each.function.arguments).written()
+                for each in message.tool_calls
+            ]
+            plain.append(replace(message, content=_text(message) + "\n".join(calls)) if calls else message)
+    return plain
 
 
 def as_turns(messages: list[Message]) -> list[dict[str, str]]:

@@ -17,7 +17,14 @@ from enbanc.domain.request import (
     convert,
 )
 from enbanc.gateway.http.replies import ApiError
-from enbanc.gateway.openai.messages import as_prompt, as_turns, kept_apart, sessions_named, stored_length
+from enbanc.gateway.openai.messages import (
+    as_prompt,
+    as_turns,
+    kept_apart,
+    sessions_named,
+    stored_length,
+    without_tools,
+)
 from enbanc.gateway.openai.neutral import without_neutral
 from enbanc.gateway.openai.shapes import (
     MAX_CHOICES,
@@ -34,6 +41,8 @@ from enbanc.gateway.openai.shapes import (
 Fields = dict[str, object]
 _Request = TypeVar("_Request", bound=Delivery)
 
+_OF_TOOLS = "tools", "tool_choice", "parallel_tool_calls"
+"""Only a chat can give its calls apart from its text."""
 _TOO_LONG = "the prompt is too long and exceeds the context window: "
 """LiteLLM and LangChain recognise this fault by these phrases."""
 
@@ -53,7 +62,7 @@ def chat(fields: Fields) -> ChatRequest:
 def chat_sessions(request: ChatRequest, templated: bool) -> list[SessionRequest]:
     """`templated` says whether the roster has a chat template."""
     cap = _cap(request, request.max_completion_tokens)
-    sessions = _choices(request, [_conversation(request.messages, templated)], cap)
+    sessions = _choices(request, [_conversation(without_tools(request.messages), templated)], cap)
     referred = sessions_named(request.messages, "messages")
     return [ConversationRequest(**asdict(each), referred=referred) for each in sessions]
 
@@ -116,7 +125,8 @@ def require_model(name: str) -> None:
 
 
 def _parse(fields: Fields, kind: type[_Request]) -> _Request:
-    fields = without_neutral(_with_format(_with_effort(fields)), kind.__struct_fields__)
+    own = tuple(name for name in kind.__struct_fields__ if kind is ChatRequest or name not in _OF_TOOLS)
+    fields = without_neutral(_with_format(_with_effort(fields)), own)
     if fields.get("stop") == "":
         del fields["stop"]
     if fields.get("seed") == -1:  # llama.cpp's clients ask for a random seed in this way.
@@ -201,6 +211,8 @@ def _without_blanks(message: object) -> object:
         return {name: value for name, value in fields.items() if value not in (None, [])}
 
     message = filled(message)
+    if isinstance(message, dict) and "tool_calls" in message:
+        message.setdefault("content", "")
     if isinstance(message, dict) and isinstance(parts := message.get("content"), list):
         message["content"] = [filled(part) for part in parts]
     return message

@@ -76,10 +76,22 @@ class Item(Message, forbid_unknown_fields=True):
     type: Literal["message", "item_reference", "reasoning"] = "message"  # type: ignore[assignment]
 
 
+class ChatMessage(Message, forbid_unknown_fields=True):
+    """An assistant's may have calls, and a tool's has a result. Results are read in the order given."""
+
+    role: Literal["system", "developer", "user", "assistant", "tool"]  # type: ignore[assignment]
+    tool_calls: list["ToolCall"] = []
+    tool_call_id: str = ""
+
+    def __post_init__(self) -> None:
+        if (self.role == "tool") != bool(self.tool_call_id) or (self.tool_calls and self.role != "assistant"):
+            raise ValueError("a tool's message needs tool_call_id, and only an assistant's has tool_calls")
+
+
 class ChatRequest(Choices, frozen=True, kw_only=True):
     """The models know no roles: the messages' texts are joined, and the answer continues them."""
 
-    messages: list[Message]
+    messages: list[ChatMessage]
     max_completion_tokens: int | None = None
 
 
@@ -93,10 +105,25 @@ class ResponseRequest(Delivery, frozen=True, kw_only=True):
     background: bool = False
 
 
+class Called(msgspec.Struct, gc=False):
+    arguments: str
+    name: str | UnsetType = UNSET
+
+
+class ToolCall(msgspec.Struct, gc=False):
+    """In a stream, only a call's first chunk has its `id`, `type` and name."""
+
+    function: Called
+    id: str | UnsetType = UNSET
+    type: Literal["function"] | UnsetType = UNSET
+    index: int | UnsetType = UNSET
+
+
 class Said(msgspec.Struct, gc=False):
-    content: str
+    content: str | None
     role: Literal["assistant"] | UnsetType = "assistant"
     reasoning_content: str | UnsetType = UNSET
+    tool_calls: list[ToolCall] | UnsetType = UNSET
 
 
 class Choice(msgspec.Struct, gc=False):

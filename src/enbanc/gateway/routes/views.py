@@ -16,6 +16,7 @@ from enbanc.domain.session import FinishReason, ServiceTier, Session, Span, Stat
 from enbanc.domain.settings import Reconstruction
 from enbanc.domain.switches import ThinkingMode
 from enbanc.domain.text import ThoughtText
+from enbanc.domain.tools import joined
 from enbanc.domain.turn import TemplateKwargs, Turn
 
 
@@ -52,6 +53,11 @@ class Overview(msgspec.Struct, kw_only=True):
     rule: int
 
 
+class CallView(msgspec.Struct):
+    name: str
+    arguments: str
+
+
 class OutputView(Overview, kw_only=True):
     """A session with its committed output and every setting that it uses, but not its prompt."""
 
@@ -68,6 +74,8 @@ class OutputView(Overview, kw_only=True):
     """What the models wrote for themselves before `text`."""
     thought_tokens: int
     """How many of `tokens` that took."""
+    tool_calls: list[CallView]
+    """Those that `text` has. The last may be cut off."""
     unknown_placeholders: list[str]
     """Those in `text` that the models made up, and that no name could replace."""
     slow_reason: str | None = None
@@ -85,7 +93,7 @@ class SessionView(OutputView, kw_only=True):
     """The form that was asked for, under either name."""
     bad_words: tuple[str, ...]
     automaton: bytes | None
-    """What those two were compiled to. Given it too, `enbanc reference` repeats the text in any release."""
+    """What those and any tools were compiled to. With it `enbanc reference` replays in any release."""
     carried_placeholders: list[str]
     """The unknown placeholders in the opening of a continuation, which holds its parent's text."""
 
@@ -161,6 +169,12 @@ def _carried_placeholders(session: Session) -> list[str]:
     return session.masking.unknown_placeholders(opening) if session.masking and session.parent else []
 
 
+def _tool_calls(session: Session, text: str) -> list[CallView]:
+    reader = session.settings.constraint and session.settings.constraint.call_reader()
+    calls = joined(reader.feed(text)[1]).values() if reader else ()
+    return [CallView(call.name or "", call.arguments) for call in calls]
+
+
 def output_view(
     transcript: Transcript,
     text: str,
@@ -184,6 +198,7 @@ def output_view(
         reading=reading,
         tokens=transcript.tokens,
         text=text,
+        tool_calls=_tool_calls(session, text),
         thought=thought.text,
         thought_tokens=thought.tokens,
         unknown_placeholders=session.masking.unknown_placeholders(text) if session.masking else [],

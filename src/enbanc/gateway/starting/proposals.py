@@ -21,6 +21,7 @@ from enbanc.domain.request import (
     prompt_limits,
     resolve_tidied,
     tidied,
+    with_tools_described,
 )
 from enbanc.domain.session import Detail, NewSession
 from enbanc.domain.settings import Settings
@@ -102,6 +103,7 @@ class Drafts:
         """Its date must be settled. Draw up all of a request's prompts before any is finished."""
         if request.roster not in (None, entry.id):
             raise RequestError(f"a new session can only have the current roster, {entry.id}", "roster")
+        request = with_tools_described(request)
 
         async def tokenize(text: SessionRequest, to_mask: bool = False) -> NewSession:
             work = partial(self._tokenize, user, text, entry, to_mask)
@@ -141,7 +143,7 @@ class Drafts:
         if not new.settings.constraint:
             return new
         job = job_for(entry.tokenizer, new.prompt, new.settings, new.masking)
-        field = field_of(request.response_format, request.structured_outputs)
+        field = field_of(request.response_format, request.structured_outputs, request.tools)
         automaton = await self._compiling.automaton(new.user, job, field)
         return replace(new, settings=with_automaton(new.settings, automaton))
 
