@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from enbanc.coordinator.costs import CostMeter, Server
+from enbanc.coordinator.costs import CostMeter, Own, Server
 from enbanc.wire.costs import Costs
 from enbanc.wire.link import Load, ServerReport
 
@@ -21,11 +21,21 @@ class Watched:
     def __init__(self) -> None:
         self._meter, self._seconds = CostMeter(), itertools.count(1)
 
-    def over(self, seconds: int, servers: list[Server], *, right: float = 0.75, busy: float = 0.5) -> Costs:
+    def over(
+        self,
+        seconds: int,
+        servers: list[Server],
+        *,
+        right: float = 0.75,
+        busy: float = 0.5,
+        late: float = 0,
+        lag_s: float = 0,
+    ) -> Costs:
         """100 sessions write 1,000 tokens a second."""
         for now in itertools.islice(self._seconds, seconds):
-            counters = {"tokens": 1000 * now, "accepted": round(right * 1000 * now)}
-            costs = self._meter.note(now, servers, counters, 100, busy * now)
+            drafted = (1 - late) * 1000 * now
+            counters = {"tokens": 1000 * now, "drafted": drafted, "accepted": right * drafted}
+            costs = self._meter.note(now, servers, counters, Own(100, busy * now, lag_s))
         return costs
 
 
@@ -45,6 +55,12 @@ def test_a_better_drafter_and_nearer_firms_make_an_idle_cluster_quicker() -> Non
     assert good < usual < Watched().over(20, [server("a", trip_s=0.1)]).idle_s < none
 
 
+def test_a_drafter_that_is_short_of_processor_costs_no_seats_but_one_that_is_gone_does() -> None:
+    well, starved, gone = (Watched().over(20, [server("a")], late=late).idle_s for late in (0, 0.5, 1))
+    assert starved == pytest.approx(well)
+    assert gone > 2 * well
+
+
 def test_a_figure_stands_while_the_servers_are_unsure_and_through_a_brief_error() -> None:
     watched = Watched()
     assert watched.over(3, [server("a", 0)]) == Costs()
@@ -60,3 +76,7 @@ def test_only_what_is_saturated_for_ten_seconds_limits_the_output(answer_s: floa
     watched, firms = Watched(), [server("a"), server("b", answer_s=answer_s)]
     assert not watched.over(9, firms, busy=busy).carried
     assert watched.over(9, firms, busy=busy).carried == pytest.approx(1000)
+
+
+def test_answers_that_wait_for_a_crowded_machine_show_no_saturated_link() -> None:
+    assert not Watched().over(60, [server("a", answer_s=0.3)], lag_s=0.1).carried

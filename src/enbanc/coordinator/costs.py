@@ -14,7 +14,7 @@ from enbanc.coordinator.placement.lag import Lag
 from enbanc.wire.costs import Costs
 from enbanc.wire.link import ServerReport
 
-ROUND = 1.65
+ROUND = 1.8
 """A session's round, as a multiple of the median firm's empty one. It also waits for the pass under way, for
 a probe and for the drafter. This and the next three are fitted: see journal/admission-by-costs.md."""
 SCORED = 1.5
@@ -42,37 +42,47 @@ class Server(NamedTuple):
     """The share of it that the cell has."""
 
 
+class Own(NamedTuple):
+    """What the coordinator knows of itself."""
+
+    sessions: int
+    busy_s: float
+    """Its processor time so far."""
+    lag_s: float = 0.0
+    """How long work lately waits for its loop. On a crowded machine that delays answers, and no link does."""
+
+
 class CostMeter:
     def __init__(self) -> None:
         self.costs = Costs()
-        self._at, self._totals = -math.inf, (0, 0, 0.0)
-        self._guessed = self._written = 0.0
+        self._at, self._totals = -math.inf, (0, 0, 0, 0.0)
+        self._right = self._guesses = 0.0
         self._token_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_SAMPLES))
         """By firm. A server whose latest passes were all alike cannot tell, so the last figures stand."""
         self._bottleneck = _Bottleneck()
 
-    def note(
-        self, now: float, servers: Iterable[Server], counters: Mapping[str, int], sessions: int, busy_s: float
-    ) -> Costs:
-        """`counters` are the engines', and `busy_s` is the coordinator's processor time so far."""
+    def note(self, now: float, servers: Iterable[Server], counters: Mapping[str, int], own: Own) -> Costs:
+        """`counters` are the engines'."""
         if (passed_s := now - self._at) < _PERIOD_S:
             return self.costs
-        totals = counters["accepted"], counters["tokens"], busy_s
-        guessed, written, ran_s = (new - old for new, old in zip(totals, self._totals, strict=True))
+        totals = counters["accepted"], counters["drafted"], counters["tokens"], own.busy_s
+        right, guesses, written, ran_s = (new - old for new, old in zip(totals, self._totals, strict=True))
         self._at, self._totals, fading = now, totals, math.exp(-written / _FIRST_GUESSES[1] ** 2)
-        self._guessed, self._written = self._guessed * fading + guessed, self._written * fading + written
+        # A drafter that is late with up to half of its guesses is short of processor, and no worse for it.
+        self._guesses = self._guesses * fading + max(guesses, written / 2)
+        self._right = self._right * fading + right
         firms = defaultdict[str, list[Server]](list)
         for server in servers:
             firms[server.firm].append(server)
-        delay_s = max(map(_queueing_s, firms.values()), default=0.0)
-        look = _Look(written / passed_s, delay_s, ran_s / passed_s, sessions)
+        delay_s = max(map(_queueing_s, firms.values()), default=0.0) - 2 * own.lag_s
+        look = _Look(written / passed_s, delay_s, ran_s / passed_s, own.sessions)
         carried = self._bottleneck.note(now, look)
-        read_s = max((self._read_s(firm, own) for firm, own in firms.items()), default=0.0)
-        empty_s = [x.report.quickest_s for own in firms.values() for x in own if x.report.quickest_s]
+        read_s = max((self._read_s(*each) for each in firms.items()), default=0.0)
+        empty_s = [x.report.quickest_s for firm in firms.values() for x in firm if x.report.quickest_s]
         if read_s and empty_s:
-            right = (self._guessed + _FIRST_GUESSES[0]) / (self._written + _FIRST_GUESSES[1])
+            wrong = 1 - (self._right + _FIRST_GUESSES[0]) / (self._guesses + _FIRST_GUESSES[1])
             round_s = ROUND * statistics.median(empty_s) + self._bottleneck.distance_s
-            idle_s = round_s * min((1 - right) / _DEPTH, 1)
+            idle_s = round_s * min(wrong / _DEPTH, 1)
             self.costs = Costs(SCORED * read_s, idle_s, _READ * read_s, carried)
         return self.costs
 
@@ -84,7 +94,7 @@ class CostMeter:
 
 
 def _queueing_s(servers: list[Server]) -> float:
-    """How long even the quickest of a firm's latest answers waited on its link, or for this coordinator."""
+    """How long even the quickest of a firm's latest answers waited on its way."""
     asked = (each for each in servers if each.lag.oldest[0] < math.inf and each.report.quickest_s)
     return min((x.lag.least_s - x.report.round_trip_s - _PASSES * x.report.pass_s for x in asked), default=0)
 

@@ -16,7 +16,7 @@ from enbanc.config import ConfigError, CoordinatorConfig
 from enbanc.coordinator.audience import Audience, Follower
 from enbanc.coordinator.audit.audits import Audits
 from enbanc.coordinator.audit.evaluations import Evaluations
-from enbanc.coordinator.costs import CostMeter
+from enbanc.coordinator.costs import CostMeter, Own
 from enbanc.coordinator.drafter_host.folder import DrafterFolder
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms import fleet, vetting
@@ -300,6 +300,7 @@ class Coordinator:
         counters.update(self._timekeeper.counters)
         spending = sum((panel.engine.fairness.spending(now) for panel in panels.values()), Counter[int]())
         serving = (server for link in self._links.servers.values() for server in link.for_costs())
+        own = Own(len(self._sessions.held), time.thread_time(), self._membership.lag_s)
         return Status(
             coordinator=self._name,
             sessions=len(self._sessions.held),
@@ -314,7 +315,7 @@ class Coordinator:
             place=self._links.directory.place,
             firms=self._reporter.totals(),
             counters=dict(counters),
-            costs=self._meter.note(now, serving, counters, len(self._sessions.held), time.thread_time()),
+            costs=self._meter.note(now, serving, counters, own),
             rosters=self._sessions.witnesses(silent),
             spent=self._timekeeper.spent,
             draining=self._membership.draining,

@@ -148,4 +148,6 @@ class Model:
             load=Load(token_s=max(self.reported_s(), 1e-9) / costs.SCORED),
         )
         server = costs.Server("f", report, SimpleNamespace(oldest=(1, 0), least_s=self._round_s))
-        return self._meter.note(self.now, [server], {"accepted": 0, "tokens": self.written}, sessions, 0)
+        return self._meter.note(
+            self.now, [server], {"accepted": 0, "drafted": 0, "tokens": self.written}, costs.Own(sessions, 0)
+        )

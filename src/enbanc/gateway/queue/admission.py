@@ -32,7 +32,7 @@ _CALM_S, _SOONEST_S = 0.5, 0.1
 """Between two reviews: while nobody waits, and while anybody does."""
 _RESTS = 20
 """A review is followed by at least this multiple of the time for which it held the event loop."""
-_PAGE, _NEWEST = 500, 2000
+_PAGE, _NEWEST = 1000, 2000
 """A review reads a page of the open sessions in turn, and the newest. So its cost has a bound."""
 _LONG_QUEUE = 100
 _FIRST_REVIEW_S = 2.0

@@ -306,11 +306,13 @@ class Gate:
         cell, user = self._cell(band, session), session.user
         unread = max(session.unread, (FEW_TOKENS + 1) * (band.own[user] >= _MOST_PASSING))
         carried = self._cells.get(session.owner, (0, Costs()))[1].carried
+        # A saturated link's output is a noisy figure, so it starts a queue only below the floor itself.
+        ease = self._ease(band) if band.waiting or band is self.bulk else 1 / self._tuning.headroom
         return (
             unread <= self._most_unread(band, cell)
             and session.size <= cell.largest
             and band.resting[user] < MOST_PARKED
-            and cell.carries(session.owner, carried, self._kept_s(cell, self._ease(band)))
+            and cell.carries(session.owner, carried, self._kept_s(cell, ease))
         )
 
     def _call(self, band: Band, choose: Callable[[Open], str | None]) -> list[Open]:

@@ -83,4 +83,6 @@ class Gateway:
         lags = ((server, engine.lag(server.link)) for server in self._servers)
         seated = (costs.Server(str(server.name[0]), server.told, lag) for server, lag in lags if lag)
         meter = self._meters[coordinator.number]
-        return meter.note(self._time.now, seated, engine.counters, engine.sessions, coordinator.busy_s)
+        return meter.note(
+            self._time.now, seated, engine.counters, costs.Own(engine.sessions, coordinator.busy_s)
+        )
