@@ -10,16 +10,16 @@ from enbanc.decoding.codes import UNIT
 from enbanc.forest import scores
 from enbanc.forest.work import LEVELS, MAX_NAMED, FollowUp, Open, Terms, Work
 from enbanc.worker.scorer import Scorer
-from tests.engine.test_exact import Hostile
+from tests.engine.test_exact import SHAPES, Hostile
 
 SIZE = 3000
 CAP = WorkerConfig(firm="", identity="", models=[], coordinators=[]).max_entries
 GREEDY = Terms(handle=1, room=10, k=SIZE, top_p=UNIT, key=5, heat=UNIT, reach=1 << 30, audit=0)
 
 
-def ask(scorer, terms, follow_ups=()):
+def ask(scorer, terms, follow_ups=(), model=None):
     """Connect anew, and return the answer for one position."""
-    scorer.attach(0, Hostile(0, "tied", SIZE))
+    scorer.attach(0, model or Hostile(0, "tied", SIZE))
     opening = Open.of(0, 0, terms, np.array([1, 7]))
     scorer.receive(0, Work(0, 1, 1, 1, [opening], follow_ups=list(follow_ups)).encode())
     (answer,) = scorer.next_pass().run()
@@ -44,6 +44,39 @@ def test_asking_for_every_token_by_name_over_many_connections_gets_128(terms):
         question = FollowUp(0, 2 + first // MAX_NAMED % (LEVELS - 1), list(range(first, first + MAX_NAMED)))
         disclosed.update(ask(scorer, terms, [question]).lists.entries >> 16)
     assert len(disclosed) == 128
+
+
+class Counted(Hostile):
+    calls = 0
+
+    def select(self, batch, banned):
+        self.calls += 1
+        return super().select(batch, banned)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("penalty", [0, UNIT, -UNIT])
+def test_a_follow_up_takes_one_call_and_has_the_list_that_the_model_would_give(shape, penalty):
+    scorer, model = Scorer(max_entries=CAP, audits=True), Counted(0, shape, SIZE)
+    terms, named = replace(GREEDY, frequency=penalty, prompt=1), [SIZE - 2, SIZE - 1]
+    answer = ask(scorer, terms, [FollowUp(0, 2, named)], model).lists
+    assert model.calls == 1
+    plain = ask(scorer, terms, [FollowUp(0, 2, [])], model).lists
+    assert set(answer.entries >> 16) == {*plain.entries >> 16, *named}
+    assert set(plain.entries) <= set(answer.entries)
+    assert answer.cutoffs.tolist() == plain.cutoffs.tolist()
+
+
+def test_rows_beyond_what_one_batch_may_hold_take_further_calls():
+    scorer, model, slots = Scorer(max_entries=8, audits=True), Counted(0, "tied", SIZE), range(40)
+    scorer.attach(0, model)
+    opens = [Open.of(at, at, replace(GREEDY, handle=at + 1), np.array([1, 7])) for at in slots]
+    scorer.receive(0, Work(0, 1, 40, 40, opens, follow_ups=[FollowUp(at, 2, [9]) for at in slots]).encode())
+    (answer,) = (work := scorer.next_pass()).run()
+    lists = scores.decode(answer.payload)[1].lists.entries.reshape(40, -1)
+    assert (model.calls, work.scored) == (2, 48)
+    assert (lists == lists[0]).all()
+    assert 9 in lists[0] >> 16
 
 
 def test_a_token_that_was_named_before_is_given_again_when_the_reserve_is_spent():

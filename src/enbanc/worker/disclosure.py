@@ -43,9 +43,13 @@ class _Special(NamedTuple):
     """A position whose answer is not simply the model's list."""
 
     place: int
+    ask: Records
+    """What it asks of the firm, as an array of one."""
     slot: np.void
     named: list[int]
     cap: int
+    in_batch: bool = False
+    """Whether the batch asks for its row in place of its list. A further call would cost a whole pass."""
 
     @property
     def rebuilt(self) -> bool:
@@ -119,13 +123,16 @@ class Disclosure:
         withheld, special, any_guided = _cut_to_caps(
             forest.nodes, forest.slots, chosen, self._caps, size, batch.asks
         )
-        specials = []
+        specials, room = [], _ROWS_AT_ONCE * size
         for place in special.tolist():
-            node = forest.nodes[chosen[place]]
-            slot, named = forest.slots[node["slot"]].copy(), forest.named(chosen[place])
-            specials.append(
-                _Special(place, slot, named, int(self._caps[int(slot["guide"] != 0), slot["audit"]]))
-            )
+            slot = forest.slots[forest.nodes[chosen[place]]["slot"]].copy()
+            cap = int(self._caps[int(slot["guide"] != 0), slot["audit"]])
+            own = _Special(place, batch.asks[[place]], slot, forest.named(chosen[place]), cap)
+            if own.rebuilt or (own.named and own.ask["k"][0] < size and not slot["guide"]):
+                (row,) = _row_asks(batch, [own], size)
+                if (room := room - row["k"]) >= 0:
+                    batch.asks[place], own = row, own._replace(in_batch=True)
+            specials.append(own)
         return Questions(batch, withheld, specials, _guided(forest, chosen) if any_guided else ())
 
     def answer(
@@ -138,17 +145,19 @@ class Disclosure:
             return lists, remarks
         remarks["outcome"][failed], remarks["outcome"][withheld] = MODEL_FAILED, CAPPED
         changed = dict.fromkeys([*withheld.tolist(), *failed], _one(np.zeros(0, np.int64), 0))
-        wanting = [each for each in specials if each.place not in failed and _needs_row(each, lists)]
-        for special, row in _rows(model, batch, wanting, allowed):
+        scored = [each for each in specials if each.place not in failed]
+        given = [(each, _part(lists, each.place)) for each in scored if each.in_batch]
+        wanting = [each for each in scored if not each.in_batch and _needs_row(each, lists)]
+        for special, row in itertools.chain(given, _rows(model, batch, wanting, allowed)):
             place, listed = special.place, _part(lists, special.place)
             if row is None:
                 remarks["outcome"][place], changed[place] = MODEL_FAILED, _one(np.zeros(0, np.int64), 0)
                 continue
             codes = np.zeros(model.vocabulary.size, np.int64)
             codes[_entries(row) >> 16] = _entries(row) & 0xFFFF
-            if special.rebuilt:
-                missing = missing_mass(_entries(row)) if row.cutoffs[0] else 0
-                listed = _rebuilt_list(model, codes, missing, special.slot, batch, place)
+            if special.rebuilt or special.in_batch:
+                missing = missing_mass(_entries(row)) if special.rebuilt and row.cutoffs[0] else 0
+                listed = _list_from(model, codes, missing, special.slot, Batch(batch.tokens, special.ask))
                 remarks["missing"][place] = missing
             tokens = self._with_named(model, batch, special, _entries(listed) >> 16)
             changed[place] = _one(tokens << 16 | codes[tokens], listed.cutoffs[0])
@@ -189,15 +198,21 @@ def _beyond(named: list[int], listed: I64) -> list[int]:
     return [token for token in named if token not in known]
 
 
+def _row_asks(batch: Batch, specials: list[_Special], size: int) -> Records:
+    """For each position's whole row, or the top K that it is rebuilt from."""
+    asks = batch.asks[[special.place for special in specials]]
+    asks["k"] = [special.slot["top_k"] if special.rebuilt else size for special in specials]
+    asks["heat"] = asks["reach"] = asks["frequency"] = asks["presence"] = 0
+    return asks
+
+
 def _rows(
     model: Model, batch: Batch, specials: list[_Special], allowed: Allowed
 ) -> Iterator[tuple[_Special, Lists | None]]:
-    """Each position's whole row, or the top K that it is rebuilt from; None if the model failed."""
+    """Each position's row, from further calls; None if the model failed."""
     for first in range(0, len(specials), _ROWS_AT_ONCE):
         some = specials[first : first + _ROWS_AT_ONCE]
-        asks = batch.asks[[special.place for special in some]]
-        asks["k"] = [special.slot["top_k"] if special.rebuilt else model.vocabulary.size for special in some]
-        asks["heat"] = asks["reach"] = asks["frequency"] = asks["presence"] = 0
+        asks = _row_asks(batch, some, model.vocabulary.size)
         rows, failed = containment.score(model, Batch(batch.tokens, asks), allowed)
         for index, special in enumerate(some):
             yield special, None if index in failed else _part(rows, index)
@@ -216,10 +231,10 @@ def _rebuilt_scores(codes: I64, mode: int, missing: int, unlisted: int, ask: np.
     return scores
 
 
-def _rebuilt_list(model: Model, codes: I64, missing: int, slot: np.void, batch: Batch, place: int) -> Lists:
-    """The best tokens of the row that a plain reconstruction makes of the top K in `codes`."""
-    banned, ask, times = list(model.vocabulary.banned), batch.asks[place], np.zeros(len(codes), np.int32)
-    count_output(batch, place, times, 1)
+def _list_from(model: Model, codes: I64, missing: int, slot: np.void, position: Batch) -> Lists:
+    """The best tokens of the row in `codes`, or of the one that a plain reconstruction makes of it."""
+    banned, ask, times = list(model.vocabulary.banned), position.asks[0], np.zeros(len(codes), np.int32)
+    count_output(position, 0, times, 1)
     unlisted = len(codes) - len(banned) - slot["top_k"]
     scores = _rebuilt_scores(codes, slot["rebuild"], missing, unlisted, ask, times)
     scores[banned] = 0

@@ -83,8 +83,9 @@ class Pass:
 
     @property
     def scored(self) -> int:
-        """A follow-up, or a list that the firm rebuilds, may score its position twice."""
-        return sum(len(share.claimed[0]) + len(share.questions.specials) for share in self.shares)
+        """A position whose row is not in the batch may be scored twice."""
+        again = sum(not each.in_batch for share in self.shares for each in share.questions.specials)
+        return sum(len(share.claimed[0]) for share in self.shares) + again
 
     @property
     def tokens(self) -> int:
