@@ -12,7 +12,16 @@ import numpy as np
 from enbanc.decoding.arrays import ASK, F64, I64, Batch, Lists, Records
 from enbanc.drafter.guard import Guarded
 from enbanc.drafter.messages import CURVE, GUESS, HINT, KINDS, SESSION, Brief, Cost, Guesses
-from enbanc.drafter.search import TEXT, Memory, advance, search, spell, take_hints, take_lists, take_others
+from enbanc.drafter.search import (
+    TEXT,
+    Memory,
+    search,
+    spell,
+    take_hints,
+    take_lists,
+    take_others,
+    take_sessions,
+)
 from enbanc.forest.arena import Arena, grown
 from enbanc.models.base import Model
 from enbanc.tuning import Tuning
@@ -46,7 +55,7 @@ class Lookahead:
         self._sessions: Records = np.zeros(0, SESSION)
         self._texts: Records = np.zeros(0, TEXT)
         self._seats: dict[int, int] = {}
-        """By handle, each session's row. A free row has size 0."""
+        """By handle, each session's row. A free row is all zeros."""
         self._handles = np.zeros(0, np.int64)
         self._passes, self._heard, self._answered = 1, 0, 0
         self._price = 0.0
@@ -57,14 +66,14 @@ class Lookahead:
         self._heard += len(payload)
         for handle in brief.ended:
             self._forget(handle)
-        tokens, end = np.frombuffer(brief.tokens, np.int32), 0
-        for session in np.frombuffer(brief.sessions, SESSION):
-            handle, _, size, room, *_ = session.item()
-            seat = self._seats[handle] if handle in self._seats else self._open(handle, room)
-            if more := size - self._sessions[seat]["size"]:
-                added = tokens[end : (end := end + more)]
-                advance(self._memory, self._sessions[seat], self._texts[seat], self._trunks.data, added)
-            self._sessions[seat] = session
+        if brief.sessions:
+            told, tokens = np.frombuffer(brief.sessions, SESSION), np.frombuffer(brief.tokens, np.int32)
+            seats = [
+                self._seats[handle] if handle in self._seats else self._open(handle, room)
+                for handle, room in zip(told["handle"].tolist(), told["room"].tolist(), strict=True)
+            ]
+            own = self._sessions, self._texts, self._trunks.data
+            take_sessions(self._memory, *own, told, np.array(seats), tokens)
         if brief.ended or len(self._handles) != len(self._seats):
             self._handles = np.array(sorted(self._seats), np.int64)
         take_hints(self._memory, np.frombuffer(brief.hints, HINT), self._handles, self._passes)
@@ -159,11 +168,12 @@ class Lookahead:
         return float(worth[np.argmax(rates)])
 
     def _open(self, handle: int, room: int) -> int:
-        if self._sessions["size"].all():
+        if len(self._seats) == len(self._sessions):
             rows = 2 * len(self._sessions) + 4
             self._sessions, self._texts = grown(self._sessions, rows), grown(self._texts, rows)
-        seat = self._seats[handle] = int(np.argmin(self._sessions["size"]))
+        seat = self._seats[handle] = int(np.argmin(self._sessions["room"]))
         self._texts[seat] = self._take(room), 0
+        self._sessions[seat]["room"] = room
         return seat
 
     def _forget(self, handle: int) -> None:

@@ -6,7 +6,7 @@ import numpy as np
 
 from enbanc.decoding.arrays import I64
 from enbanc.forest.trees import NONE
-from enbanc.jit import inline_kernel
+from enbanc.jit import inline_kernel, prefetch
 
 _WAYS = 8
 """The rows that one digest may have. Their digests fill a cache line."""
@@ -37,6 +37,13 @@ def find(index: Index, digest: int) -> int:
         if index.digests[row] == digest:
             return row
     return NONE
+
+
+@inline_kernel
+def expect(index: Index, digest: int) -> None:
+    """Start loading what `find` will read."""
+    prefetch(index.digests, digest & (len(index.digests) - _WAYS))
+    prefetch(index.digests, digest & (len(index.digests) - _WAYS) | _WAYS - 1)
 
 
 @inline_kernel

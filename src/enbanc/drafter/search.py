@@ -11,10 +11,11 @@ import numpy as np
 from enbanc.decoding.arrays import ASK, F64, I32, I64, Batch, Lists, Records
 from enbanc.decoding.codes import entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
-from enbanc.drafter.index import Index, claim, find
+from enbanc.drafter.index import Index, claim, expect, find
 from enbanc.drafter.messages import GUESS, GUESSES, RATIOS
 from enbanc.forest.trees import NONE
-from enbanc.jit import inline_kernel, kernel, lean_kernel
+from enbanc.jit import inline_kernel, kernel, lean_kernel, prefetch
+from enbanc.pinning import pinned
 
 ROWS = 1 << 17
 _MOST_VISITS = ROWS // 4
@@ -52,7 +53,7 @@ class Memory(NamedTuple):
 
     @staticmethod
     def empty() -> "Memory":
-        return Memory(Index.empty(ROWS), np.zeros(ROWS, _ROW), np.zeros(_MOST_VISITS, VISIT))
+        return pinned(Memory(Index.empty(ROWS), np.zeros(ROWS, _ROW), np.zeros(_MOST_VISITS, VISIT)))
 
 
 @inline_kernel
@@ -103,7 +104,7 @@ def take_others(
 
 
 @lean_kernel
-def advance(memory: Memory, session: np.void, text: np.void, tokens: I32, added: I32) -> None:
+def _advance(memory: Memory, session: np.void, text: np.void, tokens: I32, added: I32) -> None:
     """Append to a trunk. The model's cache keeps the new tokens for as far as it had them as drafts."""
     digest = session["digest"]
     for index in range(len(added)):
@@ -113,6 +114,17 @@ def advance(memory: Memory, session: np.void, text: np.void, tokens: I32, added:
             digest = mix(digest, added[index])
             row = find(memory.prefixes, digest)
             text["read"] += row != NONE and memory.rows[row]["scored"] > 0
+
+
+@lean_kernel
+def take_sessions(
+    memory: Memory, sessions: Records, texts: Records, trunks: I32, told: Records, seats: I64, tokens: I32
+) -> None:
+    """Put each of the rows that were `told` in its seat. `tokens` has what their trunks have gained."""
+    for index, seat in enumerate(seats):
+        more = told[index]["size"] - sessions[seat]["size"]
+        _advance(memory, sessions[seat], texts[seat], trunks, tokens[:more])
+        sessions[seat], tokens = told[index], tokens[more:]
 
 
 @inline_kernel
@@ -138,32 +150,47 @@ def _next_tokens(row: np.void, tokens: I64, chances: F64) -> int:
 
 @kernel
 def search(memory: Memory, sessions: Records, seats: I64, floors: F64, now: int) -> I64:
-    """Visit every prefix whose chance reaches its seat's floor. Returns the unscored ones, parents first."""
-    visits, end, count = memory.visits, 0, 0
-    stack, unscored = np.empty(len(visits), np.int64), np.empty(len(visits), np.int64)
+    """Visit every prefix whose chance reaches its seat's floor. Returns the unscored, by seat, parents first.
+
+    The tables are larger than a processor's cache. So all trees are walked together, a level at a time, and
+    the rows of a level are fetched side by side.
+    """
+    visits, seats = memory.visits, seats[: len(memory.visits)]
+    rows, unscored, count = np.empty(len(visits), np.int64), np.empty(len(visits), np.int64), 0
     tokens, chances = np.empty(2 * GUESSES, np.int64), np.empty(2 * GUESSES)
-    for index, seat in enumerate(seats[: len(visits)]):
-        session, root = sessions[seat], visits[end]
-        root["digest"], root["size"], root["seat"] = session["digest"], session["size"], seat
-        root["likely"], stack[0], depth = 1, end, 1
-        limit, end = end + max((len(visits) - end) // (len(seats) - index), 1), end + 1
-        while depth:
-            depth, number = depth - 1, stack[depth - 1]
-            visit = visits[number]
-            row = find(memory.prefixes, visit["digest"])
+    for index, seat in enumerate(seats):
+        session, root = sessions[seat], visits[index]
+        root["digest"], root["size"], root["seat"], root["likely"] = (
+            session["digest"],
+            session["size"],
+            seat,
+            1,
+        )
+    first, end, room = 0, len(seats), np.full(len(sessions), len(visits) // max(len(seats), 1) - 1)
+    while first < end:
+        level, first = range(first, end), end
+        for number in level:
+            rows[number] = find(memory.prefixes, visits[number]["digest"])
+            prefetch(memory.rows, rows[number])
+            prefetch(memory.rows, rows[number] + 1)  # A row is longer than a cache line.
+            prefetch(memory.prefixes.used, rows[number])
+        for number in level:
+            visit, row = visits[number], rows[number]
             if row == NONE or not memory.rows[row]["scored"]:
                 unscored[count], count = number, count + 1
-            if row == NONE or visit["size"] + 1 >= session["horizon"]:
+            if row == NONE or visit["size"] + 1 >= sessions[visit["seat"]]["horizon"]:
                 continue
             memory.prefixes.used[row] = now
-            for place in range(_next_tokens(memory.rows[row], tokens, chances) - 1, -1, -1):
+            for place in range(_next_tokens(memory.rows[row], tokens, chances)):
                 likely = visit["likely"] * min(chances[place], 1)
-                if likely >= floors[seat] and end < limit:
-                    child, stack[depth], depth, end = visits[end], end, depth + 1, end + 1
+                if likely >= floors[visit["seat"]] and room[visit["seat"]]:
+                    child, end = visits[end], end + 1
+                    room[visit["seat"]] -= 1
                     child["digest"], child["token"] = mix(visit["digest"], tokens[place]), tokens[place]
                     child["likely"], child["size"] = likely, visit["size"] + 1
-                    child["seat"], child["parent"] = seat, number
-    return unscored[:count]
+                    child["seat"], child["parent"] = visit["seat"], number
+                    expect(memory.prefixes, child["digest"])
+    return unscored[:count][np.argsort(visits["seat"][unscored[:count]], kind="mergesort")]
 
 
 @kernel
