@@ -22,6 +22,15 @@ class Tuning:
     timeout_s: float = 0.7
     """The longest that a batch waits for half of the firms, or twice the usual latency if that is more."""
 
+    # How a busy coordinator saves its processor: engine/core.py, journal/cheaper-coordinator.md
+    busy_from: float = 16
+    poll: float = 0.05
+    longest_poll_s: float = 0.005
+    """With so many sessions it reads its sockets only once in this share of a batch's latency, or in this time
+    if that is less. Answers are then handled together, with warm caches."""
+    polls_a_proof: float = 6
+    """Between batches it decides tokens only once in so many polls. Commits are fewer too."""
+
     # What a node costs: policy/price.py
     price: float = 0.84
     """The price of a node, as a multiple of what would give the most tokens a second."""
@@ -103,7 +112,7 @@ class Tuning:
     """The most tokens that are compared. At 0 nothing is copied."""
 
     # What a drafter in its own process works on: drafter/core.py, journal/drafting-ahead.md
-    drafter_floor: float = 0.15
+    drafter_floor: float = 0.3
     """It never guesses after a prefix whose chance is below this share of its session's bar."""
     drafter_price: float = 1
     """The price of a token in its pass, as a multiple of what would give the most worth a second."""

@@ -82,7 +82,7 @@ class Engine:
         self._verdicts = Verdicts(roster, self._editor, self._answers, self.counters)
         self._latecomers = Latecomers(self._editor)
         units, tuning = roster.units(), tuning or Tuning()
-        self._coarse_from = tuning.coarse_from
+        self._tuning = tuning
         self._dispatch = Dispatch(self._editor, tuning)
         shares, sources = [unit / sum(units) for unit in units], self._dispatch.sources
         trees = DraftTrees(self._editor, roster.vocabulary.size)
@@ -101,6 +101,7 @@ class Engine:
         """Found by `receive`. Its caller must take those servers away, and call `distrust`."""
         self._away = np.ones(len(roster.members), np.bool_)
         """The firms with no server. One may have failed its probes, so its lists wait for its return."""
+        self._is_any_away = True
         self._ceilings = Ceilings(roster.vocabulary.size)
         self._failures: dict[int, dict[int, dict[int, set[int]]]] = {}
         """For a slot, a node's digest and a firm: the servers whose models have failed there."""
@@ -109,6 +110,7 @@ class Engine:
         self._halted: list[Halted] = []
         self._unverified = False
         """Whether an answer has come that may decide or end a session."""
+        self._verified_at = -math.inf
 
     @property
     def sessions(self) -> int:
@@ -311,9 +313,9 @@ class Engine:
         self._ceilings.note_answer(server.firm, twins, self._editor.serial)
         for filed in self._answers.file(server, taken, twins):
             self._heed(link, server, filed)
-        if self._unverified or self._halted or now >= self._wake_at or now >= self._dispatch.inspect_at:
+        if self._halted or now >= min(self._wake_at, self._dispatch.inspect_at, self._verify_at):
             return True
-        return min(self._policy.send_at(now), self._drafts.report_at) < self._wake_at
+        return min(self._policy.send_at(now), self._drafts.report_at, self._verify_at) < self._wake_at
 
     def step(self, now: float) -> Step:
         """Act on all that has happened. A new mirror gets its snapshot without waiting for the policy."""
@@ -322,9 +324,11 @@ class Engine:
         self._latecomers.expire(now)
         for entry in self.states.timed_out(now) if now >= self.states.next_timeout else ():
             self._move(entry, Event.TIME_UP)
-        decided = self._verify(now)
-        self._try_other_servers()
-        decided += self._verify(now)
+        decided: list[Decided] = []
+        if self._verify_at == math.inf or now >= min(self._verify_at, self._policy.send_at(now)):
+            decided = self._verify(now)
+            self._try_other_servers()
+            decided += self._verify(now)
         for slot, firm in self._dispatch.inspect(now):
             self._halt(slot, firm, "omission")
         self._policy.wanted |= self.states.waiting and now >= self.fairness.review_at
@@ -340,8 +344,8 @@ class Engine:
         halted, self._halted = self._halted, []
         self._drafts.report(now)
         wake_at = min(send_at, self._drafts.report_at, self._dispatch.overdue_at, self.states.next_timeout)
-        self._wake_at = wake_at = min(wake_at, self._dispatch.copies_at)
-        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None)
+        self._wake_at = wake_at = min(wake_at, self._dispatch.copies_at, self._verify_at)
+        return Step(sends, decided, halted, wake_at if wake_at < math.inf else None, self._policy.poll_s)
 
     def check(self) -> None:
         """Assert placement's invariants. Tests call it after each step."""
@@ -351,9 +355,17 @@ class Engine:
         """Since when a server has sent nothing although one of its sessions waits for its firm."""
         return self._dispatch.owed_since(link)
 
+    @property
+    def _verify_at(self) -> float:
+        """When to try the proofs, unless a batch goes first."""
+        if not self._unverified or self._is_any_away:
+            return math.inf
+        return self._verified_at + self._tuning.polls_a_proof * self._policy.poll_s
+
     def _count_firms(self) -> None:
         self._away[:] = True
         self._away[[server.firm for server in self._dispatch.connected]] = False
+        self._is_any_away = bool(self._away.any())
 
     def _heed(self, link: int, server: Server, filed: Filed) -> None:
         self._unverified |= filed.decisive
@@ -483,14 +495,14 @@ class Engine:
         return run
 
     def _verify(self, now: float) -> list[Decided]:
-        if not self._unverified or self._away.any():
+        if self._verify_at == math.inf:
             return []
-        self._unverified, self._policy.wanted = False, True
+        self._unverified, self._verified_at, self._policy.wanted = False, now, True
         decided = self._advance(now)
-        while self._verdicts.break_ties():
+        while self._verdicts.is_stuck and self._verdicts.break_ties():
             decided += self._advance(now)
         slots = self._editor.forest.slots
-        for slot, firm, reason in self._verdicts.dead_ends():
+        for slot, firm, reason in self._verdicts.dead_ends() if self._verdicts.is_stuck else ():
             if reason == "disclosure_cap" and not slots[slot]["reach"]:  # a plain k above the firm's cap
                 self._prove(slot)
             else:
@@ -527,7 +539,7 @@ class Engine:
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         self._admit(now)
-        self._editor.allow_coarse(coarse=len(self._names) >= self._coarse_from)
+        self._editor.allow_coarse(coarse=len(self._names) >= self._tuning.coarse_from)
         plan = self._policy.plan(now)
         self._verdicts.follow_up()
         added = self._editor.added()

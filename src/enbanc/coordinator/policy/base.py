@@ -47,6 +47,8 @@ class Policy(ABC):
         """What Unix time is ahead of `now`."""
         self.load = 1.0
         """The share of a round that grows with the work, if the policy measures it."""
+        self.poll_s = 0.0
+        """A delay that would hardly show in a round."""
 
     def admit(self, slot: int, started: float, now: float) -> None:  # noqa: B027
         """A session that was submitted at `started` has been given a slot."""

@@ -5,6 +5,7 @@ import statistics
 
 import numpy as np
 
+from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.coordinator.placement.source import Source
 from enbanc.coordinator.policy.base import Plan, Policy, Setting
 from enbanc.coordinator.policy.clock import Clock
@@ -13,9 +14,10 @@ from enbanc.coordinator.policy.need import Progress, bars_at, needs, urgencies, 
 from enbanc.coordinator.policy.price import Market, load_of, long_texts, roots_s
 from enbanc.coordinator.policy.slowness import Slowness
 from enbanc.coordinator.verify.answers import Taken
-from enbanc.decoding.arrays import F32, F64, I64
+from enbanc.decoding.arrays import F32, F64, I64, Records
 from enbanc.forest.arena import grown
 from enbanc.forest.work import pack_urgencies
+from enbanc.jit import kernel
 
 MAX_AHEAD = 256
 """How many tokens a session may run ahead of its last decided one."""
@@ -55,6 +57,26 @@ def window(firms: int) -> int:
     return WINDOW // max(firms, 24)
 
 
+@kernel
+def _note_tokens(
+    sessions: Records, nodes: Nodes, trunks: Trunks, standing: Records, decided: I64, now: float
+) -> tuple[I64, I64, float]:
+    """Returns the former `wanted` and `written` of the sessions that have moved, and the prompts now read.
+
+    A session's nodes are adjacent in `decided`.
+    """
+    before, count, read, last = np.empty((2, len(decided)), np.int64), 0, 0.0, -1
+    for node in decided:
+        slot = nodes.slot[node]
+        session = sessions[slot]
+        if slot != last:
+            before[0, count], before[1, count], count = session["wanted"], session["written"], count + 1
+            read += trunks.prompt[slot] * standing[slot]["voice"] * (session["written"] == 0)
+            session["wanted"], session["moved_at"], last = session["written"], now, slot
+        session["written"] += 1
+    return before[0, :count], before[1, :count], read
+
+
 class Planner(Policy):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
@@ -90,13 +112,12 @@ class Planner(Policy):
         self.wanted |= self._clock.hear(source, taken.head.serial, self._market.speed, now)
 
     def learn(self, decided: I64, now: float) -> None:
-        slots, runs = np.unique(self.setting.trees.nodes.slot[decided], return_counts=True)
-        moved = self._sessions[slots]
-        begun, setting = slots[moved["written"] == 0], self.setting
-        self._read += float(setting.trees.plans["prompt"][begun] @ setting.fairness.standing["voice"][begun])
-        self._lengths.wrote_past(moved["wanted"], moved["written"])
-        moved["wanted"], moved["written"], moved["moved_at"] = moved["written"], moved["written"] + runs, now
-        self._sessions[slots], self._decided_at = moved, now
+        trees, standing = self.setting.trees, self.setting.fairness.standing
+        wanted, written, read = _note_tokens(
+            self._sessions, trees.nodes, trees.trunks, standing, decided, now
+        )
+        self._lengths.wrote_past(wanted, written)
+        self._read, self._decided_at = self._read + read, now
 
     def send_at(self, now: float) -> float:
         self.wanted |= self._clock.settle(now)
@@ -108,6 +129,8 @@ class Planner(Policy):
         for source in self.setting.sources:
             source.late = self._clock.is_late(source)
         passed_s, self._planned_at = now - self._planned_at, now
+        self.poll_s = min(tuning.poll * self._clock.latency_s, tuning.longest_poll_s)
+        self.poll_s *= len(live) >= tuning.busy_from
         if not len(live):
             return Plan()
         progress, standing = self._progress(live, now), self.setting.fairness.standing[live]

@@ -50,3 +50,5 @@ class Step(NamedTuple):
     decided: list[Decided]
     halted: list[Halted]
     wake_at: float | None
+    poll_s: float = 0.0
+    """Until `wake_at`, answers need be read only this often."""

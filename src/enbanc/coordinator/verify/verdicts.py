@@ -9,7 +9,7 @@ from enbanc.coordinator.verify.events import Decided, Reason
 from enbanc.coordinator.verify.follow_ups import INCONCLUSIVE, follow_up
 from enbanc.coordinator.verify.penalty import penalty_at
 from enbanc.coordinator.verify.states import FAILED, LISTED
-from enbanc.decoding.arrays import I64, U8, Flags, Records
+from enbanc.decoding.arrays import F64, I64, U8, Flags, Records
 from enbanc.decoding.blend import EXACT, Blend, decide, new_blend
 from enbanc.decoding.codes import WHOLE
 from enbanc.decoding.penalties import Penalty
@@ -22,17 +22,8 @@ from enbanc.forest.work import ADVANCE, CLOSE, LEVELS, MAX_NAMED
 from enbanc.jit import kernel, lean_kernel
 from enbanc.pinning import pinned
 
-_VERDICT = np.dtype(
-    [
-        ("slot", np.int64),
-        ("index", np.int64),
-        ("token", np.int64),
-        ("dropped", np.float64),
-        ("node", np.int64),
-        ("ends_round", np.int64),
-        ("followed_up", np.int64),
-    ]
-)
+_SLOT, _START, _END = range(3)
+"""The rows of a table with a column for each run of one slot's tokens. Its end is among all runs' tokens."""
 
 
 @lean_kernel
@@ -72,38 +63,47 @@ def _verdict_at(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, number: 
     return int(mark["verdict"])
 
 
-@lean_kernel
-def _advance(trees: Trees, blend: Blend, sweep: Sweep, entries: I64, verdicts: Records, servers: U8) -> int:
-    count, firms = 0, len(blend.units)
+@kernel
+def _advance(
+    trees: Trees, blend: Blend, sweep: Sweep, entries: I64
+) -> tuple[I64, I64, I64, F64, U8, int, int, bool]:
+    """Returns the runs; for each token its node, id, dropped mass and servers; how many tokens ended a round
+    and how many were followed up; and `Verdicts.is_stuck`.
+    """
+    firms, most = len(blend.units), len(trees.nodes)
+    runs, decided = np.empty((3, len(trees.slots)), np.int64), np.empty((2, most), np.int64)
+    dropped, servers = np.empty(most), np.empty((most, firms), np.uint8)
+    count = moved = rounds = follow_ups = 0
+    is_stuck = False
     for number in range(len(trees.slots)):
-        slot, plan = trees.slots[number], trees.plans[number]
+        slot, first = trees.slots[number], count
+        runs[_SLOT, moved], runs[_START, moved] = number, slot["size"] - trees.plans[number]["prompt"]
         while slot["size"] and _verdict_at(trees, blend, sweep, entries, slot["root"]) >= 0:
-            root, size, verdict = slot["root"], slot["size"], verdicts[count]
-            token, cells, dropped = (
-                trees.marks[root]["verdict"],
-                trees.cells[root],
-                trees.marks[root]["dropped"],
-            )
-            verdict["followed_up"] = trees.nodes[root]["level"] > 1
-            verdict["slot"], verdict["index"], verdict["token"] = number, size - plan["prompt"], token
-            verdict["dropped"], verdict["node"], verdict["ends_round"] = dropped, root, 1
+            root, mark = slot["root"], trees.marks[slot["root"]]
+            decided[0, count], decided[1, count], dropped[count] = root, mark["verdict"], mark["dropped"]
             for firm in range(firms):
-                servers[count, firm] = cells[firm]["server"]
-            count += 1
-            if size + 1 == slot["room"]:
+                servers[count, firm] = trees.cells[root, firm]["server"]
+            count, follow_ups = count + 1, follow_ups + (trees.nodes[root]["level"] > 1)
+            if slot["size"] + 1 == slot["room"]:
                 edit(trees, CLOSE, root, 0, 0)
+                rounds += 1
                 break
-            child = child_of(trees.nodes, root, token)
+            child = child_of(trees.nodes, root, mark["verdict"])
             if child == NONE:
-                child = sprout(trees, root, token)
-            verdict["ends_round"] = trees.marks[child]["born"] != trees.marks[root]["born"]
+                child = sprout(trees, root, mark["verdict"])
+            rounds += trees.marks[child]["born"] != mark["born"]
             edit(trees, ADVANCE, child, 0, 0)
+        runs[_END, moved], moved = count, moved + (count > first)
+        if not slot["size"]:
+            continue
         # Where the root waits for a follow-up, find out now whether any draft will need one too.
-        node = slot["root"] if slot["size"] and trees.marks[slot["root"]]["heard"] == firms else NONE
+        node = slot["root"] if trees.marks[slot["root"]]["heard"] == firms else NONE
         while node != NONE:
             _verdict_at(trees, blend, sweep, entries, node)
             node = following(trees.nodes, slot["root"], node)
-    return count
+        is_stuck |= trees.nodes[slot["root"]]["level"] == LEVELS or trees.marks[slot["root"]]["refusals"] > 0
+    columns = decided[0, :count], decided[1, :count], dropped[:count], servers[:count]
+    return runs[:, :moved], *columns, rounds, follow_ups, is_stuck
 
 
 @kernel
@@ -125,6 +125,8 @@ class Verdicts:
         self._editor, self._answers, self._counters = editor, answers, counters
         blend, sweep = new_blend(roster)
         self.blend, self.sweep = pinned(blend), pinned(sweep)
+        self.is_stuck = False
+        """Whether the last `advance` may have left a root for `break_ties` or `dead_ends`."""
 
     @property
     def entries(self) -> I64:
@@ -133,38 +135,22 @@ class Verdicts:
     def advance(self, names: dict[int, str]) -> tuple[list[Decided], I64]:
         """Move each trunk as far as it is decided, and close full slots. Also returns the nodes decided."""
         trees = self._editor.trees(len(names))
-        verdicts = np.empty(len(trees.nodes), _VERDICT)
-        servers = np.empty(trees.cells.shape, np.uint8)
         if is_guided := bool(self._editor.forest.followers):
             decide_blanks(trees)
-        count = _advance(trees, self.blend, self.sweep, self._answers.entries, verdicts, servers)
-        if count == 0:
-            return [], np.zeros(0, np.int64)
-        if is_guided:
+        found = _advance(trees, self.blend, self.sweep, self._answers.entries)
+        runs, nodes, ids, masses, servers, rounds, follow_ups, self.is_stuck = found
+        if is_guided and len(nodes):
             self._editor.find_allowed(trees.slots["root"][trees.slots["size"] > 0])
-        verdicts = verdicts[:count]
-        self._count(verdicts)
-        starts = np.flatnonzero(np.diff(verdicts["slot"], prepend=-1))
-        tokens, dropped, firms = (
-            verdicts["token"].tolist(),
-            verdicts["dropped"].tolist(),
-            len(self.blend.units),
-        )
-        panel, ends = servers[:count].tobytes(), [*starts[1:].tolist(), count]
-        runs = zip(
-            verdicts["slot"][starts].tolist(),
-            verdicts["index"][starts].tolist(),
-            starts.tolist(),
-            ends,
-            strict=True,
-        )
-        decided = [
-            Decided(
-                names[slot], index, tokens[start:end], panel[start * firms : end * firms], dropped[start:end]
-            )
-            for slot, index, start, end in runs
-        ]
-        return decided, np.ascontiguousarray(verdicts["node"])
+        self._counters["tokens"] += len(nodes)
+        self._counters["rounds"] += rounds
+        self._counters["follow_ups"] += follow_ups
+        tokens, dropped, panel, firms = ids.tolist(), masses.tolist(), servers.tobytes(), servers.shape[1]
+        decided, first = [], 0
+        for slot, start, end in runs.T.tolist():
+            own = tokens[first:end], panel[first * firms : end * firms], dropped[first:end]
+            decided.append(Decided(names[slot], start, *own))
+            first = end
+        return decided, nodes
 
     def follow_up(self) -> None:
         """Ask for more wherever all the lists have come and prove nothing. Call it before each flush."""
@@ -202,9 +188,3 @@ class Verdicts:
             return firm, "model_failed"
         # Any cap leaves room for a short list, so only an audit is refused where tokens are proven.
         return firm, "audit_refused" if slot["reach"] and slot["audit"] else "disclosure_cap"
-
-    def _count(self, verdicts: Records) -> None:
-        counters = self._counters
-        counters["tokens"] += len(verdicts)
-        counters["follow_ups"] += int(verdicts["followed_up"].sum())
-        counters["rounds"] += int(verdicts["ends_round"].sum())

@@ -164,7 +164,8 @@ class Coordinator:
         for decided in step.decided:
             self._time.at(now + costs.commit, self._commit, decided)
         self.busy_s += now - self._time.now
-        self._free_at, self._wake_at = now, math.inf
+        poll_at = min(self._time.now + step.poll_s, step.wake_at or math.inf)
+        self._free_at, self._wake_at = max(now, poll_at), math.inf
         if step.wake_at is not None:
             self.wake(step.wake_at + 1e-6)
 
