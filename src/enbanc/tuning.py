@@ -26,8 +26,8 @@ class Tuning:
     busy_from: float = 16
     poll: float = 0.05
     longest_poll_s: float = 0.005
-    """With so many sessions it reads its sockets only once in this share of a batch's latency, or in this time
-    if that is less. Answers are then handled together, with warm caches."""
+    """With so many sessions it reads its sockets only once in this share of a batch's latency, or in this
+    time if that is less. Answers are then handled together, with warm caches."""
     polls_a_proof: float = 6
     """Between batches it decides tokens only once in so many polls. Commits are fewer too."""
 
@@ -42,7 +42,7 @@ class Tuning:
     # When lists are coarse, and fine ones asked for early: policy/close_calls.py, journal/protocol-5.md
     coarse_from: float = 16
     """Sessions at a coordinator. With fewer, no round trip is spent on saving bytes."""
-    close_missing: float = 0.3
+    close_missing: float = 0.55
     close_ratio: float = 0.92
     close_chance: float = 0.3
     """A node is a close call once at most this share of the weight has yet to answer, if its second token has

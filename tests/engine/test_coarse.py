@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.placement import homes
+from enbanc.coordinator.policy.candidates import HEARD
 from enbanc.coordinator.trees import FORMERS
 from enbanc.coordinator.verify.states import FOLLOWED_UP
 from enbanc.decoding.coarse import COARSE, FINE
@@ -140,6 +141,29 @@ def test_fine_lists_come_without_scoring_again_and_only_once_vouched_for():
     for *_, head, own, refinement in rig.answers:
         if refinement and refinement.serial == head.serial:
             assert not np.intersect1d(own.nodes, refinement.scores.nodes).size
+
+
+def test_fine_lists_guide_the_drafts_as_if_they_had_come_first():
+    def heard(tuning):
+        """For each prefix, each token's score once all that had been asked for there had come."""
+        rig, found = Rig((1, 2), models=[Near(0), Near(1)], tuning=tuning, probed=True, draft_tokens=0), {}
+        rig.engine.open("s", PROMPT, 0, Settings(seed=1, max_tokens=30, temperature=0), 0)
+        drafts, editor = rig.engine._drafts, rig.engine._editor
+
+        def note(decided, learn=drafts.learn):
+            for node in decided[(editor.cells["level"][decided] == FINE).all(axis=1)]:
+                tokens, sums = drafts._evidence.tokens[node], drafts._evidence.scores[node, HEARD]
+                found[editor.forest.nodes["digest"][node]] = dict(zip(tokens.tolist(), sums, strict=True))
+            learn(decided)
+
+        with mock.patch.object(drafts, "learn", note):
+            rig.run()
+        return found
+
+    refined, fine = heard(ALWAYS), heard(Tuning())
+    assert len(refined) > 5
+    for digest, sums in refined.items():
+        assert sums == pytest.approx(fine[digest], rel=1e-5)
 
 
 def test_coarse_lists_take_fewer_bytes_and_a_lone_session_has_none():

@@ -46,7 +46,7 @@ CELL = np.dtype(
         ("level", np.int16),  # of the question that the list answers
         ("state", np.int16),  # see verify/states.py
         ("server", np.int16),  # that sent the list
-        ("guided", np.int16),  # whether the firm counts among the node's guides
+        ("guided", np.int16),  # 1 plus the level of the list by which the firm guides the node, or 0
     ]
 )
 """One firm's answer for one node."""

@@ -31,6 +31,12 @@ def floored(entry: int) -> int:
     return entry & ~DROPPED
 
 
+@inline_kernel
+def least_score(best: float, second: float) -> float:
+    """That a coarse list has, where these are the best two."""
+    return float(np.sqrt(best * second) / _REACH)
+
+
 @kernel
 def coarsened(ends: I64, entries: I64, cutoffs: F64, asks: Records, levels: I64) -> tuple[Lists, I64]:
     """The lists to send, and their levels. Those that were asked for as coarse are cut, if they can be."""
@@ -42,7 +48,7 @@ def coarsened(ends: I64, entries: I64, cutoffs: F64, asks: Records, levels: I64)
         for at in range(len(listed) if levels[index] == COARSE else 0):
             scores[at] = entry_mass(listed[at]) * boost(key, entry_token(listed[at]), ask["heat"])
             best, second = max(best, scores[at]), max(second, min(best, scores[at]))
-        least = np.sqrt(best * second) / _REACH
+        least = least_score(best, second)
         for at in range(len(listed) if levels[index] == COARSE else 0):
             if scores[at] >= least and listed[at] & 0xFFFF < LEAST_CODE:
                 levels[index] = FINE

@@ -332,7 +332,8 @@ class Engine:
         for slot, firm in self._dispatch.inspect(now):
             self._halt(slot, firm, "omission")
         self._policy.wanted |= self.states.waiting and now >= self.fairness.review_at
-        self._policy.wanted |= self._drafts.has_news()
+        if not self._policy.wanted or now >= self._policy.send_at(now) or not self._policy.poll_s:
+            self._policy.wanted |= self._drafts.has_news()
         sends, send_at = [], self._policy.send_at(now)
         if now >= send_at or self._dispatch.pressing:
             sends, self._policy.wanted = self._send(now), False

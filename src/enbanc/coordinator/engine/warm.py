@@ -65,4 +65,4 @@ def _first_answer(model: FlatModel, snapshot: Work) -> bytes:
     columns = scores.Columns(
         root, scores.seal_of(root, forest.nodes["digest"][root]), np.ones(1, np.int64), lists, remarks
     )
-    return scores.encode(head, columns)
+    return scores.with_refinement(scores.encode(head, columns), scores.Refinement(head.serial, columns))

@@ -11,7 +11,14 @@ from enbanc.coordinator.policy.briefing import changed_sessions, fold_late_guess
 from enbanc.coordinator.policy.checking import Checker
 from enbanc.coordinator.policy.close_calls import close_calls
 from enbanc.coordinator.policy.copying import Indexes
-from enbanc.coordinator.policy.evidence import CREDIT, Evidence, fold_answer, take_guesses, widened
+from enbanc.coordinator.policy.evidence import (
+    CREDIT,
+    Evidence,
+    fold_answer,
+    fold_refinement,
+    take_guesses,
+    widened,
+)
 from enbanc.coordinator.policy.growth import SHAPE, adopt, extend, survey
 from enbanc.coordinator.policy.guiding import only_allowed
 from enbanc.coordinator.policy.odds import curves, learn, new_odds
@@ -107,6 +114,10 @@ class Drafts:
             ends, entries, _ = scores.lists
             answer = scores.nodes, ends, entries.copy(), taken.first, share, trees.firms
             fold_answer(trees.nodes, trees.trunks, self._evidence, *answer, np.empty(len(entries), CREDIT))
+            self._has_changed = True
+        if taken.refinement:
+            nodes, _, _, (ends, entries, _), _ = taken.refinement.scores
+            fold_refinement(self._evidence, nodes, ends, entries, taken.finer, share)
             self._has_changed = True
 
     def learn(self, decided: I64) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 from enbanc.coordinator.draft_trees import Nodes, Trunks
 from enbanc.coordinator.policy.candidates import CANDIDATES, ROWS, credit
 from enbanc.decoding.arrays import F32, I32, I64, Flags, Lists, Records
+from enbanc.decoding.coarse import floored, least_score
 from enbanc.decoding.codes import UNIT, WHOLE, entry_mass, entry_token
 from enbanc.decoding.noise import boost, mix
 from enbanc.decoding.penalties import drop, penalised_entry, times_in
@@ -150,6 +151,31 @@ def _prefetch_candidates(evidence: Evidence, node: int) -> None:
         prefetch(evidence.scores, (node * ROWS + row) * CANDIDATES)
     for row in range(2):
         prefetch(evidence.tokens, (node + row) * CANDIDATES)
+
+
+@lean_kernel
+def fold_refinement(
+    evidence: Evidence, refined: I64, ends: I64, entries: I64, finer: Flags, share: float
+) -> None:
+    """Add what the coarse lists that these replace had left out. A proof would wait for the last firm."""
+    for index, node in enumerate(refined):
+        if not finer[index]:
+            continue
+        belief, listed, best, second = (
+            evidence.beliefs[node],
+            entries[ends[index] : ends[index + 1]],
+            0.0,
+            0.0,
+        )
+        belief["stale"] = belief["untold"] = 1
+        for entry in listed:
+            score = noisy_score(belief, entry)
+            best, second = max(best, score), max(second, min(best, score))
+        for entry in listed:
+            score = noisy_score(belief, entry)
+            score -= noisy_score(belief, floored(entry)) * (score >= least_score(best, second))
+            token, heard = entry_token(entry), np.float32(share * score)
+            credit(evidence.tokens, evidence.scores, node, token, np.float32(0), heard)
 
 
 @lean_kernel

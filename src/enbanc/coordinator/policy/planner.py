@@ -114,7 +114,7 @@ class Planner(Policy):
     def learn(self, decided: I64, now: float) -> None:
         trees, standing = self.setting.trees, self.setting.fairness.standing
         wanted, written, read = _note_tokens(
-            self._sessions, trees.nodes, trees.trunks, standing, decided, now
+            self._sessions, trees.nodes, trees.trunks, standing, decided, float(now)
         )
         self._lengths.wrote_past(wanted, written)
         self._read, self._decided_at = self._read + read, now

@@ -62,6 +62,8 @@ class Taken(NamedTuple):
     first: Flags
     """For each list, whether it is the firm's first for a live node."""
     refinement: Refinement | None
+    finer: Flags
+    """For each list of that, whether a live node has so far been guided by the firm's coarse one."""
 
 
 class Filed(NamedTuple):
@@ -177,9 +179,21 @@ def _check(
     for index, number in enumerate(scores.nodes[: len(first)]):
         if scores.remarks[index]["outcome"] == SCORED and not _is_stale(trees, number, serial):
             cell = trees.cells[number, firm]
-            first[index], cell["guided"] = not cell["guided"], 1
-            trees.marks[number]["guides"] += first[index]
+            if not cell["guided"]:
+                first[index], cell["guided"] = True, 1 + scores.levels[index]
+                trees.marks[number]["guides"] += 1
     return 0
+
+
+@kernel
+def _find_finer(trees: Trees, refined: I64, serial: int, firm: int) -> Flags:
+    """`Taken.finer`, for nodes that have been checked."""
+    finer = np.zeros(len(refined), np.bool_)
+    for index, number in enumerate(refined):
+        cell = trees.cells[number, firm]
+        if not _is_stale(trees, number, serial) and cell["guided"] == 1 + COARSE:
+            finer[index], cell["guided"] = True, 1 + FINE
+    return finer
 
 
 @lean_kernel
@@ -313,7 +327,10 @@ class Answers:
             self._check(server, head.serial, scores, first)
         server.answers = head.number
         self._counters["lists"] += len(first)
-        return Taken(head, scores, first, refinement)
+        finer = first[:0]
+        if refinement:
+            finer = _find_finer(self._editor.trees(), refinement.scores.nodes, refinement.serial, server.firm)
+        return Taken(head, scores, first, refinement, finer)
 
     def file(self, server: Server, taken: Taken, servers: Iterable[Server]) -> Iterator[Filed]:
         """File what `taken` vouches for: the answer before it, itself unless unproven, and its refinement."""
