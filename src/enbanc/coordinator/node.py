@@ -51,6 +51,7 @@ from enbanc.wire.feed import (
     ToCoordinator,
 )
 from enbanc.wire.identity.credentials import Credentials
+from enbanc.wire.ticks import rest
 
 _TICK_S = 0.25
 _REVIEW_S = 0.5
@@ -171,10 +172,11 @@ class Coordinator:
 
     async def _steps(self) -> NoReturn:
         """Everything that arrived in one poll of the sockets is handled in one step."""
+        polled_at = 0.0
         while True:
             await self._work.wait()
             self._work.clear()
-            self._step()
+            poll_at = self._step(polled_at)
             if self._sessions.unsaved:
                 self._unsaved.set()
             if self._changed:
@@ -183,9 +185,11 @@ class Coordinator:
                     self._audience.tell(news, self._status())
                 else:
                     self._audience.tell(self._status())
+            polled_at = await rest(poll_at)
 
-    def _step(self) -> None:
-        wake_at, audited = [], self._audits.replays
+    def _step(self, polled_at: float) -> float:
+        """Returns until when the sockets may be left alone."""
+        wake_at, polls_s, audited = [], [0.0], self._audits.replays
         for panel in self._links.panels.values():
             now = time.monotonic()
             step = panel.engine.step(now)
@@ -201,6 +205,7 @@ class Coordinator:
                     self._audits.halted(halted)
                 else:
                     self._sessions.halted(halted)
+            polls_s.append(step.poll_s)
             if step.wake_at is not None:
                 wake_at.append(step.wake_at)
         if self._alarm:
@@ -210,6 +215,7 @@ class Coordinator:
             delay = min(wake_at) - time.monotonic()
             delay = delay + 0.0005 if delay > 0 else 0
             self._alarm = asyncio.get_running_loop().call_later(delay, self._work.set)
+        return min([polled_at + max(polls_s), *wake_at])
 
     async def _commits(self) -> NoReturn:
         """Group commit: each write carries all that was decided during the one before."""
