@@ -15,7 +15,6 @@ from enbanc.lab.drafting import Drafting
 from enbanc.lab.home import Home
 from enbanc.lab.manifest import Hollow
 from enbanc.lab.spread import running_host
-from enbanc.lab.topology import default_coordinators
 from enbanc.lab.up import Options, running
 from enbanc.replica.config import SIZES
 from enbanc.store.address import is_postgres
@@ -39,7 +38,9 @@ def up(
     directory: flags.Directory,
     port: Annotated[int, Option(min=0, max=65535, help="The gateway's port. 0 picks a free one.")] = 8400,
     conditions: flags.Conditions = None,
-    coordinators: Annotated[int | None, Option(min=1, max=64, show_default="one for 5 cores, 1 to 6")] = None,
+    coordinators: Annotated[
+        int | None, Option(min=1, max=64, show_default="1 to 6, by cores and servers")
+    ] = None,
     gateways: Annotated[int, Option(min=1, max=64)] = 1,
     servers_per_firm: Annotated[int, Option(min=1, max=256)] = 1,
     store: Annotated[
@@ -80,7 +81,7 @@ def up(
     home = Home(directory.resolve())
     options = Options(
         port=port,
-        coordinators=coordinators or default_coordinators(),
+        coordinators=coordinators,
         gateways=gateways,
         servers_per_firm=servers_per_firm,
         store=Store.POSTGRES.value if store_nodes else store,

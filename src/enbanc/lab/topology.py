@@ -3,6 +3,7 @@
 import itertools
 import os
 import re
+import statistics
 import sys
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -26,9 +27,13 @@ def usable_cores() -> int:
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
-def default_coordinators() -> int:
-    """Each coordinator shortens a round by its share of the work, as long as it has a core to itself."""
-    return min(max(usable_cores() // 5, 1), 6)
+def default_coordinators(servers: Sequence[int]) -> int:
+    """Each coordinator shortens a round by its share of the work, as long as it has a core to itself.
+
+    Their number is a multiple of the usual firm's `servers` if it can be, so that each hears from one server.
+    """
+    most, usual = min(max(usable_cores() // 5, 1), 6), statistics.mode(servers)
+    return most // usual * usual or most
 
 
 def role_of(node: str) -> str:

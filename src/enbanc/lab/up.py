@@ -49,7 +49,7 @@ class Options:
     port: int = 8400
     preferred_port: int = 0
     """The first to try when `port` is 0."""
-    coordinators: int = field(default_factory=default_coordinators)
+    coordinators: int | None = None
     gateways: int = 1
     servers_per_firm: int = 1
     store: str | None = None
@@ -110,8 +110,8 @@ def running(
             check_database(home, address)
         keep_apart(home, options.hollow)
         names = node_names(
-            conditions.servers(options.servers_per_firm),
-            coordinators=options.coordinators,
+            servers := conditions.servers(options.servers_per_firm),
+            coordinators=options.coordinators or default_coordinators(servers),
             gateways=options.gateways,
             store=home.settle_store(options.store),
             store_nodes=home.settle_store_nodes(options.store_nodes),

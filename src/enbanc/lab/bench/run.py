@@ -187,8 +187,9 @@ def _cluster(plan: Plan, say: Callable[[str], None]) -> Iterator[tuple[Cluster, 
     """The cluster, and whether it was started for this run."""
     with contextlib.ExitStack() as stack:
         directory = plan.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="enbanc-")))
-        options = ["--coordinators", str(default_coordinators()), *_raised_cap(plan), *plan.options]
-        cluster = Cluster(directory, plan.conditions or reference(), options)
+        conditions = plan.conditions or reference()
+        options = ["--coordinators", str(default_coordinators(conditions.servers(1))), *_raised_cap(plan)]
+        cluster = Cluster(directory, conditions, [*options, *plan.options])
         if own := not _is_running(cluster):
             say(f"Starting {len(cluster.conditions.firms)} firms")
             stack.enter_context(cluster)
