@@ -74,7 +74,10 @@ The list has at most 256 tenures a firm. In a simulated year in which a firm wen
 | Three again | 1,956 | 0.53 s |
 
 All processes shared the four cores, so the gain of 1.55 times says little. With tokens nearly four times as dear and 100 lanes, sessions paused for 3 to 8 s with nothing changing, and for 5 s during the stop.
-That run also showed the status calling servers silent, refused or half linked while the cells were redrawn. It now says nothing of a server for 10 s after it came or left, unless it is refused for a reason, and nothing of missing links meanwhile.
+That run also showed the status calling servers silent, refused or half linked while the cells were redrawn. It now says nothing of a server for 10 s after it came or left, unless it is refused for a reason, and nothing of missing or new links meanwhile.
+
+Three later runs had longest pauses of 0.93, 1.88 and 0.95 s in the 12 s after SIGTERM, and the last two showed no problem in any status. Their new servers had a read-only mount for an identity.
+In the run with 1.88 s, output stayed at 40% afterwards as well. Another job was then allowed on the same cores, which is the likely cause, and that was not proved.
 
 ## Finding twins
 

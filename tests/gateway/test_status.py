@@ -65,6 +65,18 @@ def after(*moments: list[View]) -> Report:
     return report(ROSTER, moments[-1], set(), list(readings.intervals), gauges, NOW, silences)
 
 
+@pytest.mark.parametrize("changing", [set(), {("b", 1)}], ids=["no change", "a server leaves"])
+def test_links_that_are_being_made_are_a_problem_only_if_no_server_comes_or_goes(changing: set) -> None:
+    steady = server("a"), server("b")
+    views = [
+        status(*steady, server("a", 1), server("a", 2)),
+        status(*steady, server("a", 1, state="silent"), name="c1"),
+    ]
+    gauges = Gauges.of([view.status for view in views], Gate(GatewayConfig(store="none"), Tuning()))
+    found = report(ROSTER, views, set(), [], gauges, NOW, feeds_of(*views).silences, changing=changing)
+    assert [each.name for each in found.concerns] == ([] if changing else ["a/1", "a/2"])
+
+
 def test_figures_come_from_the_growth_of_totals() -> None:
     def moment(n: int) -> list[View]:
         a = server("a", bytes_in=9000 * n, answers=10 * n, waited_s=0.5 * n, stalls=n)

@@ -230,7 +230,7 @@ def _ailing(firm: Firm, sizes: Counter[int], changing: Collection[ServerName]) -
             alike[f"is refused: {server.detail}"].append(name)
         elif firm.state != "degraded" or (firm.name, server.number) in changing:
             continue
-        elif server.state == "silent":
+        elif server.state == "silent" and not (changing and server.coordinators):  # A new link starts so.
             alike[_SILENT].append(name)
         elif not changing and len(firm.servers) > 1 and server.coordinators < due:
             alike[f"reaches only {server.coordinators} of {due} coordinators."].append(name)
