@@ -277,3 +277,22 @@ def test_a_session_from_a_lost_coordinator_goes_on_while_its_users_new_ones_wait
     play(rig, 2)
     assert "f" in rig.engine.held_back
     assert len(rig.engine.states.entries["inherited"].tokens) > len(SHORT) + 1
+
+
+@pytest.mark.parametrize("fault", ["a doubt", "a wrong answer"])
+def test_a_firms_fault_sends_no_session_that_has_written_back_to_the_queue(fault):
+    rig = court()
+    play(rig, 10)
+    settings = submit(rig, "abcdef", LONG, max_tokens=40)
+    play(rig, 10)
+    begun, waiting = {name for name in "abcdef" if rig.written[name]}, set(rig.engine.held_back)
+    assert begun
+    assert waiting
+    if fault == "a doubt":
+        rig.engine.distrust()
+    for name in begun if fault == "a wrong answer" else ():  # as `OwnedSessions.halted` does
+        text = rig.written[name]
+        rig.engine.open(name, LONG + text, len(text), settings, rig.now, user=HEAVY, charged=True)
+    play(rig, 1)
+    assert rig.engine.held_back
+    assert begun.isdisjoint(rig.engine.held_back)

@@ -205,6 +205,7 @@ class Engine:
         if done < settings.max_tokens:
             entry = Entry(session, settings, len(prefix) - done, list(prefix), started, audit, user, bulk)
             entry.servers, entry.charged = servers, charged or done > 0
+            entry.faulted = done > 0
             self._rebuild(entry)
             self.states.add(entry, self._now)
             self.fairness.enter(user)
@@ -250,6 +251,7 @@ class Engine:
     def distrust(self) -> None:
         """Let no list that has been asked for so far decide a token, or be held against a later one."""
         for session in list(self._names.values()):
+            self.states.entries[session].faulted = True
             self.notify(session, Event.GAVE_WAY)
         self._latecomers.expire(math.inf)
 
@@ -448,7 +450,7 @@ class Engine:
             entry.slot = slot = self._editor.open(*entry.arrival)
             self._names[slot] = entry.session
             self.fairness.seat(slot, entry.user, entry.arrival, charged=entry.charged)
-            entry.charged, entry.seatings = True, entry.seatings + 1
+            entry.charged, entry.seatings, entry.faulted = True, entry.seatings + 1, False
             self._drafts.admit(slot)
             # With no tag, a session that resumes still prefers the homes that have read it.
             own = handle_of(entry.session) if entry.has_waited else None

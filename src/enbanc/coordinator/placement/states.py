@@ -116,6 +116,8 @@ class Entry:
     has_waited: bool = False
     servers: bytes = b""
     """Until it is first seated: those that gave its last token under another owner, one of each firm."""
+    faulted: bool = False
+    """Until it is seated again: whether a fault took its slot, of a firm or of its last owner."""
     charged: bool = False
     """Whether its user has paid for its text. What the firms had cached is given back only once."""
     redraws: int = 0
@@ -131,12 +133,12 @@ class Entry:
 
     @property
     def is_interrupted(self) -> bool:
-        """Whether it was writing under another owner, or has lost its slot on the way to its first token.
+        """Whether it has lost its slot to a fault, or on the way to its first token.
 
         What the firms had cached is given back only with that token, so it must not wait for its own charge.
         """
         has_no_token = len(self.tokens) <= self.prompt + bool(self.redraws)
-        return bool(self.servers) or (self.seatings > 0 and has_no_token)
+        return self.faulted or (self.seatings > 0 and has_no_token)
 
 
 class States:
