@@ -1,5 +1,7 @@
 # Overload: who runs, and who waits
 
+The queue is as described here. The forecast was replaced by [admission by costs](admission-by-costs.md).
+
 ## The problem
 
 Gateways let everybody in up to 4,000 sessions. Servers read new prompts first, so under overload they did little else. `bench overload --capacity 14 --conditions large-models` against e57d2b1, one run, on a host that made it wait 111 s of processor time:

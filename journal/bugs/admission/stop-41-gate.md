@@ -45,3 +45,5 @@ The first tester's script pins two firms to two cores beside three busy loops, a
 So by its own rule the script shows the bug in three runs of four, and **that is not mended**. But the halves met different machines: in the second run, three times the sessions were each three times as quick.
 In the third, the 44 had 0.73 of their own half's idle speed, near the two thirds that is aimed for. Three more runs with the floor, whose loops took less of the cores, kept 0.79 of an idle speed of 9.2, and about 10 tokens/s where it was 17 and 20.
 Whether the gate errs here needs a machine with no other work. No further change to the estimate of the idle speed was tried.
+
+**Closed** by [admission by costs](../../admission-by-costs.md), which replaced all of the above.

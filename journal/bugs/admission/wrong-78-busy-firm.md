@@ -21,3 +21,5 @@ The wait is the sessions ahead times their mean length, which is unknown until m
 With the 16 other firms, sessions of 400 tokens and a cluster that had run for 40 s, it tells 1,707 s for 396.
 
 **Tried.** Using the measured length alone for every wait, once ten sessions have ended. On a small cluster in a steady state, 126 s for 58 became 59. But sessions of 20 tokens were then told 7 s for 12, since their wait for a first token is not counted, and those of 400 were told 483 s for 309, where it had been 432. It was not kept.
+
+**Closed** by [admission by costs](../../admission-by-costs.md), which replaced all of the above.

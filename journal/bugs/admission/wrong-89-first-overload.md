@@ -22,3 +22,5 @@
 **Open.** So a refusal goes by the old figure: `test_refusals_in_a_small_clusters_first_overload_go_by_the_real_wait`. A lawyer can be queued and told a wait of over `queue_wait_s`. Until a comparison exists, the wait that is told still rests on the guess.
 
 **Cost.** None was measured.
+
+**Closed** by [admission by costs](../../admission-by-costs.md), which replaced all of the above.
