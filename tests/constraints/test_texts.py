@@ -126,6 +126,17 @@ def test_counts_that_share_a_set_of_tokens_really_have_the_same():
     assert len(guide._sets) < 50
 
 
+def test_the_items_of_an_array_share_their_sets_of_tokens_unless_a_token_reaches_the_array():
+    speller = Speller([*PIECES, b'"},', b'"}]'], (256,), ())
+    item = {"type": "object", "properties": {key: {"type": "string", "maxLength": 2} for key in "ab"}}
+    guide = guide_for({"type": "array", "minItems": 20, "maxItems": 20, "items": item}, speller=speller)
+    cursor, text = START, json.dumps([{"a": "x", "b": "yz"}] * 20)
+    for byte in text.encode():
+        assert members(guide, cursor) == members(Guide(guide.packed, speller), cursor)
+        cursor = guide.after(cursor, np.array([byte], np.int32))
+    assert len(guide._sets) < 0.6 * len(text)
+
+
 def test_the_stored_format_is_frozen():
     stored = bytes.fromhex(
         "010900000009000000789c63606060606440054c48340b0371e0fffffff5d83013d41c10b603620720b647a39131cc2d"

@@ -1,6 +1,7 @@
 """Guided output on a real cluster: it fits, it is the reference's, and it outlives crashes."""
 
 import asyncio
+import csv
 import itertools
 import json
 import re
@@ -102,6 +103,27 @@ def test_the_commands_take_a_schema(shared_cluster: Cluster, tmp_path: Path) -> 
     run("batch", tmp_path / "prompts.csv", "-o", tmp_path / "out.jsonl", "--bad-word", "the")
     [choice] = json.loads((tmp_path / "out.jsonl").read_text())["response"]["body"]["choices"]
     assert Finding.model_validate_json(choice["text"]) == finding
+    sheets = []
+    for most in "512", "5":
+        run(
+            "batch",
+            tmp_path / "prompts.csv",
+            "-o",
+            tmp_path / f"{most}.csv",
+            "--bad-word",
+            "the",
+            "--max-tokens",
+            most,
+        )
+        sheets += csv.DictReader((tmp_path / f"{most}.csv").read_text(encoding="utf-8-sig").splitlines(True))
+    whole, cut = sheets
+    assert list(whole) == ["id", "prompt", *Finding.model_fields, "text", "remark", "session"]
+    assert (whole["risk"], json.loads(whole["quotes"]), whole["text"]) == (finding.risk, finding.quotes, "")
+    assert (cut["risk"], cut["remark"], choice["text"].startswith(cut["text"] or "?")) == (
+        "",
+        "cut off",
+        True,
+    )
 
 
 def test_a_masked_session_is_replayed_from_its_own_automaton(shared_cluster: Cluster) -> None:

@@ -5,7 +5,7 @@ import hashlib
 import io
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
@@ -128,7 +128,10 @@ def batch(
     except Unreachable as error:
         raise ClientError(f"{error}; repeat the command to resume") from None
     as_lines = output.suffix.lower() == ".jsonl"
-    write_private(output, msgspec.json.Encoder().encode_lines(records) if as_lines else _sheet(records, job))
+    fields = guiding.fields(outputs)
+    write_private(
+        output, msgspec.json.Encoder().encode_lines(records) if as_lines else _sheet(records, job, fields)
+    )
     bookmark.unlink(missing_ok=True)
     failures = [record for record in records if record["error"]]
     for record in failures[:_FAILURES_SHOWN]:
@@ -266,13 +269,21 @@ def _name(record: Json, job: _Job) -> str:
     return job.prompts[_place(record)].id if job.prompts else record["custom_id"] or ""
 
 
-def _sheet(records: list[Json], job: _Job) -> bytes:
+def _sheet(records: list[Json], job: _Job, fields: Sequence[str] = ()) -> bytes:
+    """Each of a schema's `fields` has a column."""
+
     def rows() -> Iterator[list[str]]:
-        yield ["id", *["prompt"] * bool(job.prompts), "text", "remark", "session"]
+        first, last = ["id", *["prompt"] * bool(job.prompts)], ["text", "remark", "session"]
+        yield [
+            *first,
+            *(inert(f"{each} (field)" if each in first + last else each) for each in fields),
+            *last,
+        ]
         for record in records:
             prompt = [job.prompts[_place(record)].text] if job.prompts else []
-            for outcome in _outcomes(record):
-                yield [inert(cell.strip()) for cell in (_name(record, job), *prompt, *outcome)]
+            for text, *rest in _outcomes(record):
+                cells = _name(record, job), *prompt, *guiding.cells(text, fields), *rest
+                yield [inert(cell.strip()) for cell in cells]
 
     sheet = io.StringIO()
     csv.writer(sheet).writerows(rows())

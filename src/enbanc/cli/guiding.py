@@ -1,9 +1,11 @@
-"""The options by which a command asks for guided output."""
+"""The options by which a command asks for guided output, and a schema's fields as columns."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 from typer import Option
 
@@ -29,3 +31,21 @@ def _read(schema: Path) -> object:
         return json.loads(schema.read_bytes())
     except (ValueError, RecursionError) as error:
         raise typer.BadParameter(f"{schema} is not JSON: {error}") from None
+
+
+def fields(outputs: dict[str, Any] | None) -> list[str]:
+    """The properties at the top of the schema, if there is one."""
+    schema = (outputs or {}).get("json")
+    properties = schema.get("properties") if isinstance(schema, dict) else None
+    return list(properties) if isinstance(properties, dict) else []
+
+
+def cells(text: str, names: Sequence[str]) -> list[str]:
+    """One for each field, and then the text unless those hold all of it. A number stays as it is written."""
+    try:
+        values = msgspec.json.decode(text, type=dict[str, msgspec.Raw]) if names else {}
+    except msgspec.DecodeError:
+        values = {}
+    spelt = (bytes(values.get(name, b"null")).decode() for name in names)
+    own = [json.loads(each) if each.startswith('"') else "" if each == "null" else each for each in spelt]
+    return [*own, "" if values and values.keys() <= set(names) else text]

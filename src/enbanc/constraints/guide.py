@@ -81,7 +81,8 @@ class Guide:
         self.packed, self.speller, self.digest = packed, speller, digest_of(packed, speller)
         self._automaton = pinned(automaton)
         self._limits: list[int] = np.union1d(automaton.least[automaton.least > 0], automaton.most).tolist()
-        self._sets: dict[Cursor, TokenSet] = {}
+        self._sets: dict[tuple[int, Cursor], TokenSet] = {}
+        """By a cursor's size, and as much of its top as a token reaches. So an array's items share them."""
 
     @staticmethod
     def of(packed: bytes, speller: Speller) -> "Guide":
@@ -95,14 +96,16 @@ class Guide:
         return advance(self._automaton, self.speller.pieces, cursor, tokens).tobytes()
 
     def allowed(self, cursor: Cursor) -> TokenSet:
-        if (found := self._sets.get(key := self._alike(cursor))) is None:
-            speller, tokens = self.speller, np.zeros(0, np.int32)
-            if cursor:
-                tokens = allowed_after(self._automaton, speller.pieces, cursor, speller.longest)
-            if len(self._sets) * speller.size // 8 > _CACHE_BYTES:
-                self._sets.clear()
-            found = self._sets[key] = TokenSet(tokens, speller.size)
-        return found
+        size, alike = len(cursor), self._alike(cursor)
+        for start in range(size - len(START), -1, -len(START)):
+            if found := self._sets.get((size, alike[start:])):
+                return found
+        speller, tokens, untouched = self.speller, np.zeros(0, np.int32), 0
+        if cursor:
+            tokens, untouched = allowed_after(self._automaton, speller.pieces, cursor, speller.longest)
+        if len(self._sets) * speller.size // 8 > _CACHE_BYTES:
+            self._sets.clear()
+        return self._sets.setdefault((size, alike[untouched * len(START) :]), TokenSet(tokens, speller.size))
 
     def _alike(self, cursor: Cursor) -> Cursor:
         """The same for cursors whose counts no token could tell apart, as far from the end of a string."""
@@ -111,7 +114,7 @@ class Guide:
         numbers = memoryview(bytearray(cursor)).cast("i")
         for at in range(1, len(numbers), 2):
             above = bisect.bisect_left(limits, numbers[at])
-            if above == len(limits) or numbers[at] + 2 * self.speller.longest < limits[above]:
+            if above == len(limits) or numbers[at] + self.speller.longest < limits[above]:
                 numbers[at] = -1 - above
         return numbers.tobytes()
 

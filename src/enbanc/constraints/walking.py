@@ -119,11 +119,17 @@ def _is_forced(automaton: Automaton, cursor: bytes, piece: U8) -> bool:
 
 
 @kernel
-def _fitting(automaton: Automaton, pieces: Pieces, cursor: bytes, longest: int, shunned: int) -> I32:
-    """The tokens whose bytes can come next, but for those that end in a state with a `shunned` flag."""
+def _fitting(
+    automaton: Automaton, pieces: Pieces, cursor: bytes, longest: int, shunned: int
+) -> tuple[I32, int]:
+    """The tokens whose bytes can come next, but for those that end in a state with a `shunned` flag.
+
+    Also returns how much of the stack no token reached.
+    """
     frames, path = np.empty((MAX_DEPTH + longest + 1, 3), np.int32), np.empty((longest + 1, 4), np.int64)
     path[0, 0], path[0, 1], path[0, 2], path[0, 3] = _load(cursor, frames)
     found, count, reached = np.empty(len(pieces.order), np.int32), 0, 0
+    untouched = path[0, 2]
     for index in range(len(pieces.order)):
         at = pieces.shared[index]
         if at > reached:  # It has the byte at which the last one failed.
@@ -135,27 +141,30 @@ def _fitting(automaton: Automaton, pieces: Pieces, cursor: bytes, longest: int, 
             place = _step(automaton, frames, MAX_DEPTH + at, place, pieces.data[start + at])
             if place[0] == _DEAD:
                 break
-            at += 1
+            at, untouched = at + 1, min(untouched, place[2])
             path[at, 0], path[at, 1], path[at, 2], path[at, 3] = place
         reached = at
         if at == length and not automaton.flags[place[0]] & shunned:
             found[count], count = token, count + 1
-    return found[:count]
+    return found[:count], untouched
 
 
 @kernel
-def allowed_after(automaton: Automaton, pieces: Pieces, cursor: bytes, longest: int) -> I32:
-    """The tokens that rule 4 allows at a cursor. `longest` is the most bytes that a token has."""
+def allowed_after(automaton: Automaton, pieces: Pieces, cursor: bytes, longest: int) -> tuple[I32, int]:
+    """The tokens that rule 4 allows at a cursor, and how many places at the stack's bottom had no say in it.
+
+    `longest` is the most bytes that a token has.
+    """
     may_end = _accepts(automaton, _load(cursor, np.empty((MAX_DEPTH, 3), np.int32)))
-    tokens = _fitting(automaton, pieces, cursor, longest, INSIDE)
+    tokens, untouched = _fitting(automaton, pieces, cursor, longest, INSIDE)
     if may_end:
-        return np.concatenate((tokens, pieces.ends)) if len(tokens) else pieces.ends[:1].copy()
+        return np.concatenate((tokens, pieces.ends)) if len(tokens) else pieces.ends[:1].copy(), untouched
     if not len(tokens):
-        tokens = _fitting(automaton, pieces, cursor, longest, 0)
+        tokens, _ = _fitting(automaton, pieces, cursor, longest, 0)
     best, length = 0, 0
     for index, token in enumerate(tokens):
         if pieces.starts[token + 1] - pieces.starts[token] >= length:
             best, length = index, pieces.starts[token + 1] - pieces.starts[token]
     if length and _is_forced(automaton, cursor, pieces.data[pieces.starts[tokens[best]] :][:length]):
-        return tokens[best : best + 1]
-    return tokens
+        return tokens[best : best + 1], untouched
+    return tokens, untouched
