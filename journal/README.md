@@ -190,7 +190,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [rounds](rounds.md) | Rounds are clocked, and wait for a quorum | No: [overlap](overlap.md) |
 | [slowest](slowest.md) | Sessions are paced by their `max_tokens` | No: [planner](planner.md) |
 | [second-server](second-server.md) | A second server stays warm, and takes over on a stall | No: [homes](homes.md) |
-| [five-times](five-times.md) | What limits 2,000 sessions on 480 servers | Yes |
+| [five-times](five-times.md) | What limited 2,000 sessions on 480 servers, in a mesh | No: see full-size |
+| [full-size](full-size.md) | 3,000 sessions in cells, on 90 machines | Yes |
 | [lone-rows](lone-rows.md) | One session's products when a thread loses its core, and runs beside llama-server | Yes |
 | [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
 
