@@ -3,7 +3,6 @@
 `enbanc simulate --set NAME=VALUE` tries other values. journal/planner.md has what each one gains.
 """
 
-import math
 from dataclasses import dataclass
 
 
@@ -85,18 +84,13 @@ class Tuning:
     beat_grace_s: float = 0.03
     """A twin whose beat is this late is reported as frozen."""
 
-    # Long texts: worker/long_reads.py, placement/homes.py, journal/long-texts.md
+    # Long texts: worker/budget.py, placement/homes.py, journal/one-budget.md
     long_text: float = 4096
-    lone_long_text: float = 12_288
-    """A long text may go to any server of its cell, and is read in passes of its own. Among short ones it
-    takes the second to be long, since those passes cost them more than a second of ordinary reading would."""
-    lone_reading_s: float = 2
-    """Between the two, a text is long at a server that would take this long to read it."""
-    turn_s: float = 0.22
+    """A long text may go to any server of its cell. A server with this much to read gives that passes of its
+    own, and counts a token of a long text for what it costs."""
+    turn_s: float = 0.27
     least_turn: float = 0.2
     """Such a pass ends at a multiple of the first, and reads for at least the second as a share of it."""
-    long_patience_s: float = 30
-    """A text that has waited for this long ranks as one of half its length."""
     reading_weight: float = 0.5
     reading_s: float = 3
     """A server with the second to read counts as more crowded by about the first, as a share."""
@@ -104,8 +98,9 @@ class Tuning:
     """Once long texts take this share of the servers' work, a batch is also sent just before each turn."""
     long_price: float = 0.5
     """A node's bar grows with its cost to this power, since a long text's every round is dear too."""
-    diverted_price: float = 1.25
-    """How far the time that servers give to long reads is left out of a node's price."""
+    diverted_price: float = 0.75
+    """How far the time that servers give to long reads is left out of a node's price. At 1.25 contracts are
+    written a sixth faster, and a new one waits three times as long."""
 
     # Copying from the session's own text: policy/copying.py
     longest_match: int = 32
@@ -188,16 +183,7 @@ class Tuning:
     read_share: float = 0.45
     least_reading: float = 0.25
     """A pass reads the first as a share of the queued prompts, and at least the second as one of `read_s`."""
-    pile_up: float = 3
-    """With this many passes of prompts queued, they come on top of the sessions under way."""
-    drain_passes: float = 33
-    """However many prompts are queued, a pass reads one part in this many of them."""
     linger: float = 0.4
     """A pass waits for the other coordinators' batches for at most this share of a usual pass."""
     lull: float = 0.5
     """A probe waits this share of one for a batch to go in, if batches have lately come so soon."""
-
-    def long_among(self, tokens: float, texts: float, token_s: float = 0) -> int:
-        """From how many tokens a text is long, where so many texts have so many in all."""
-        lone = max(self.long_text, self.lone_reading_s / token_s if token_s else math.inf)
-        return int(self.long_text if tokens >= texts * self.long_text else min(lone, self.lone_long_text))

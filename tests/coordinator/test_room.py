@@ -68,7 +68,6 @@ class Bench:
                 step = panel.engine.step(now := time.monotonic())
                 for link, payload in step.sends:
                     panel.send(link, payload, now)
-                panel.claim()
                 panel.roll_call(now)
                 self.halted += step.halted
                 for run in step.decided:

@@ -212,7 +212,8 @@ async def test_a_session_that_does_not_fit_is_opened_when_another_ends(desk: Des
     first = desk.id
     await desk.start()
     assert list(desk.running_at(0)) == [first]
-    desk.engine.tag(desk.id, tagged := Tagged(handle_of(desk.id), [7]))
+    desk.engine.tag(desk.id, Tagged(handle_of(desk.id), [7]))
+    tagged = Tagged(handle_of(desk.id), [7], ticket=2)
     desk.sessions.decided(Decided(first, 0, WORDS[:2], bytes(4), [0.0] * 2))
     assert Work.decode(dict(desk.engine.step(1).sends)[0]).tags == [tagged]  # though it had to wait
     assert list(desk.running_at(1)) == [desk.id]

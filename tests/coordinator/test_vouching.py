@@ -21,6 +21,13 @@ from tests.simulation.parts import Letters
 from tests.wire.test_feeds import Feed
 
 
+def fill(rig: Rig, link: int) -> None:
+    """An earlier session takes all of that server's room."""
+    rig.engine.limit(link, 100)
+    rig.engine.open("filler", [1, 7], 0, Settings(seed=2, max_tokens=300, ignore_eos=True), 0)
+    rig.step()
+
+
 async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court: Court) -> None:
     rig, coordinator = Rig([1]), coordinator_of(court)
     panel = Panel(rig.roster, Letters(rig.models[0]), rig.engine, time.monotonic() + 3600)
@@ -30,6 +37,7 @@ async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court:
     settings = Settings(seed=1, max_tokens=300, ignore_eos=True)
     new = NewSession(user=user.id, roster=panel.id, prompt=[1, 7], settings=settings)
     session = (await court.store.sessions.create(new, owner="me"))[0].id
+    fill(rig, 0)
     coordinator._sessions.adopt(await court.store.sessions.read(session), panel, 0)
     lacking = {panel.id: ["firm-0"]}
     other = Status("other", 1, lacking, lacking, {}, {}, rosters={panel.id: 1})
@@ -41,12 +49,10 @@ async def test_only_a_session_that_is_being_written_vouches_for_the_firms(court:
         feeds.review()
         return feeds.waiting_for("another session", panel.id)
 
-    rig.engine.tenancy.leases[0, 0] = None
-    rig.engine.limit(0, 1000)
     rig.step()
     assert session in rig.engine.states[State.AWAITING_ROOM]
     assert named() == ["firm-0"]
-    rig.engine.tenancy.leases.clear()
+    rig.engine.close("filler")
     rig.engine.limit(0, None)
     rig.step()
     assert session in rig.engine.states[State.RUNNING]
@@ -66,8 +72,7 @@ async def test_a_hung_firm_is_named_for_a_new_roster_whose_sessions_await_room(
     old, new, coordinator = Rig([1, 1]), Rig([2, 1]), coordinator_of(court)
     user = await court.store.accounts.add_user("ada", "a")
     lines = [SimpleNamespace(heard_at=0.0, payload_at=0.0, working_at=0.0) for _ in range(2)]
-    new.engine.tenancy.leases[1, 0] = None
-    new.engine.limit(1, 1000)
+    fill(new, 1)
     for lane, rig in enumerate((old, new)):
         panel = Panel(rig.roster, Letters(rig.models[0]), rig.engine, 0)
         coordinator._links.add(panel)

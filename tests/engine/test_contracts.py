@@ -1,5 +1,6 @@
 """A firm reads a contract once, holds no more ready than it may, and writes on while it reads."""
 
+import itertools
 import random
 from collections import defaultdict
 
@@ -91,6 +92,7 @@ class Firm(test_twins.Linked):
     def score(self, link):
         super().score(link)
         self.scorers[link].inventory.survey()
+        assert not self.scorers[link].caches.check()
         self.engine.overhear(link, self.scorers[link].load, self.scorers[link].progress([0]))
 
     def crash(self, link):
@@ -171,7 +173,9 @@ def test_a_lost_home_costs_no_reading():
 @pytest.mark.parametrize("seed", range(6))
 def test_a_model_holds_no_more_than_it_may_and_does_nothing_that_is_not_charged(seed):
     firm, rng = Firm(open_tokens := 12_000, servers=2), random.Random(seed)
-    for number in range(14):
+    for number in itertools.count():
+        if number >= 14 and sum(model.restored for model in firm.all_models) > 5 * open_tokens:
+            break
         user = rng.randrange(7)
         firm.ask(text(user, 2000 + 900 * user) + text(number, 30), user << 29, rng.randrange(5, 40))
         firm.run(seed, steps=rng.randrange(12))
@@ -202,7 +206,7 @@ def test_a_text_without_room_takes_turns_with_a_writer_after_30_s_or_at_once_if_
     firm = Firm(4 * SIZE + 500, servers=1)
     writer = firm.ask(text(0), BEN, max_tokens=8000)
     firm.rounds(40)
-    reader = firm.ask(text(1, 4 * SIZE), max_tokens=400)
+    reader = firm.ask(text(1, 4 * SIZE), max_tokens=4000)
     assert firm.rounds(int(30 / STEP_S)).keys() == {writer}
     for _ in range(2):
         assert all(writer in firm.rounds(int(1.5 / STEP_S)) for _ in range(3))
@@ -232,7 +236,7 @@ def test_a_contract_that_is_put_off_is_told_how_long_that_can_last():
 
 def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores():
     firm = Firm(servers=1)
-    firm.scorers[0].batcher.long_reads.most_tokens = Counting.read_tokens
+    firm.scorers[0].batcher.budget.most_tokens = Counting.read_tokens
     firm.write(text(0), max_tokens=1)
     assert firm.charged() == (SIZE, 1024 * (1 + 2 + 3 + 4) + SIZE - 1, SIZE * (SIZE - 1) // 2, 0)
     firm.passes.clear()
@@ -242,7 +246,7 @@ def test_a_pass_is_charged_for_every_token_before_those_that_it_reads_and_scores
 
 def test_a_session_has_every_second_pass_while_a_contract_is_read_and_the_reader_sees_how_far():
     firm = Firm(servers=1)
-    firm.scorers[0].batcher.long_reads.most_tokens = Counting.read_tokens
+    firm.scorers[0].batcher.budget.most_tokens = Counting.read_tokens
     writer = firm.ask(text(1, 50), BEN, max_tokens=400)
     firm.rounds(5)
     reader, seen = firm.ask(text(0, 8 * SIZE)), []
@@ -338,20 +342,16 @@ def test_a_contract_crosses_a_firms_link_once():
     assert carried("another user's", contract, BEN) > 4 * SIZE
 
 
-@pytest.mark.parametrize(("token_s", "takes_turns"), [(6e-5, False), (6e-4, True)])
-def test_among_short_texts_a_middling_one_is_read_in_turns_at_a_slow_server(
-    monkeypatch, token_s, takes_turns
-):
+@pytest.mark.parametrize(("sizes", "takes_turns"), [([3000], False), ([5000], True), ([2500, 2500], True)])
+def test_reading_gets_passes_of_its_own_once_it_is_long_in_all(sizes, takes_turns):
     firm = Firm(servers=1)
-    batcher = firm.scorers[0].batcher
-    monkeypatch.setattr("enbanc.worker.meter._measure", lambda *_: (0.02, 10, token_s, True))
-    batcher.meter.token_s, batcher.meter.is_sure = token_s, True
     for user in range(1, 6):
         firm.ask(text(user, 10), user)
     firm.rounds(3)
-    firm.ask(text(0, 11_000))
+    for user, size in enumerate(sizes):
+        firm.ask(text(user, size), BEN + user)
     firm.rounds(3)
-    assert bool(batcher.long_reads.queue) == takes_turns
+    assert any(not work.writes for _, work in firm.passes) == takes_turns
 
 
 def test_an_idle_copy_takes_none_of_the_prefix_caches_room():
@@ -363,4 +363,29 @@ def test_an_idle_copy_takes_none_of_the_prefix_caches_room():
     firm.rounds(10)
     for scorer in firm.scorers[:2]:
         scorer.caches.tick(firm.now)
-    assert [scorer.caches.use.kept > 2 * SIZE for scorer in firm.scorers[:2]] == [True, True]
+    assert [scorer.caches.use.kept > 1.5 * SIZE for scorer in firm.scorers[:2]] == [True, True]
+
+
+@pytest.mark.parametrize("open_tokens", [None, 3 * SIZE])
+def test_a_firm_whose_caches_are_four_fifths_full_of_contracts_reads_none_again(open_tokens, monkeypatch):
+    monkeypatch.setattr(Meter, "record", lambda *_: None)  # On this clock one server would seem slow.
+    firm, users = Firm(open_tokens, servers=2, bounds=Bounds(5 * (SIZE + 200))), range(8)
+    for user in users:
+        firm.write(text(user), user << 29, max_tokens=60)
+    assert max(firm.write(text(user) + text(9, 30), user << 29) for user in users) < 100
+    firm.assert_ends_right()
+
+
+def test_a_copy_gives_up_its_room_for_contracts_that_were_just_used_and_gets_it_back_later():
+    firm = Firm(3 * SIZE, servers=2, bounds=Bounds(2 * SIZE + 500))
+    for user in range(4):
+        firm.write(text(user), user << 30, max_tokens=60)
+    firm.ask(text(0) + text(9, 30), 0, max_tokens=4000)
+
+    def held(after_s):
+        for scorer in firm.scorers[:2]:
+            scorer.caches.tick(after_s)
+        firm.rounds(20)
+        return sorted(bool(scorer.holds(0).any()) for scorer in firm.scorers[:2])
+
+    assert [held(1), held(60)] == [[False, True], [True, True]]

@@ -155,7 +155,7 @@ def test_a_server_that_wakes_to_more_than_fits_gives_the_first_tokens_first(monk
     rig.rounds(16, without=asleep)
     first = rig.rounds(1, without=asleep[1:])
     assert "new" in first
-    assert len(first) < 18
+    assert rig.scorers[0]._mirrors[0].demands().tokens, "everything fitted"
     assert first.keys() | rig.rounds(20, without=asleep[1:]).keys() >= rig.requests.keys()
 
 

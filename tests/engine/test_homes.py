@@ -220,8 +220,8 @@ def test_some_sessions_are_scored_twice_and_so_a_faulty_server_is_caught():
 def omit(monkeypatch, scorer: Scorer, session):
     """The server takes one session's nodes for scored, and sends nothing for them."""
 
-    def claim(mirror, served, reads, *, drafts, sound=Mirror.claim):
-        (chosen, effort), forest = sound(mirror, served, reads, drafts=drafts), mirror.forest
+    def claim(mirror, depths, reads, sound=Mirror.claim):
+        (chosen, effort), forest = sound(mirror, depths, reads), mirror.forest
         theirs = forest.slots["handle"][forest.nodes["slot"][chosen[0]]] == handle_of(session)
         return (
             tuple(column[~theirs] for column in chosen) if mirror is scorer._mirrors[0] else chosen

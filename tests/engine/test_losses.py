@@ -173,7 +173,8 @@ def test_while_a_server_reads_again_the_others_go_on_and_those_that_wait_are_kno
     play(rig, 4)
     lost = {name for name in requests if handle_of(name) in held(rig, 0)}
     monkeypatch.setattr(Budget, "reading", lambda *_: 10)
-    rig.scorers[1].batcher.budget = Budget(Tuning())
+    batcher = rig.scorers[1].batcher
+    batcher.budget = Budget(batcher.meter, Tuning())
     rig.engine.detach(0)
     del rig.budgets[0]
     play(rig, 2)

@@ -9,10 +9,16 @@ from enbanc.coordinator.firms.panel import Panel
 from enbanc.coordinator.placement import admission
 from enbanc.forest import varint
 from enbanc.forest.stock import Stock
+from enbanc.forest.work import LAST_TURN, Tagged
 from enbanc.wire.feed import SILENCE_S
-from enbanc.worker.leasing import Tenant, divide, is_news
+from enbanc.wire.link import Load
+from enbanc.wire.reuse import handle_of
+from enbanc.worker.cache import Caches
+from enbanc.worker.pool import Pool, Pooled
+from enbanc.worker.scorer import Scorer
 from tests.engine.rig import STEP_S
 from tests.engine.test_room import NO_COPIES, begin, limited, play, running, sizes_at
+from tests.worker.pooled import Fixed
 
 WHOLE = 2500
 
@@ -22,28 +28,41 @@ def short_turns(monkeypatch):
     monkeypatch.setattr(admission, "LEAST_TURN", 8)
 
 
+class Small(Fixed):
+    context, read_tokens = 8000, 16384
+
+
 class Lanes:
-    """Several coordinators, among which each of a firm's servers leases its room."""
+    """Several coordinators that share a firm's servers. No model ever holds more than it may."""
 
     def __init__(self, count, servers=1):
-        self.rigs, self.servers = [limited(*[None] * servers) for _ in range(count)], range(servers)
-        self.lease()
+        self.rigs = [limited(*[WHOLE] * servers) for _ in range(count)]
+        self.models, self.scorers = [Small(0, WHOLE) for _ in range(servers)], []
+        for model in self.models:
+            pooled = Pooled(model, pool := Pool(model, WHOLE))
+            caches = Caches(pool=lambda _, pool=pool: pool)
+            self.scorers.append(Scorer(max_entries=1000, audits=True, caches=caches))
+            for feed, rig in enumerate(self.rigs):
+                self.scorers[-1].attach(feed, pooled)
+                rig.scorers = self.scorers
 
-    def lease(self):
-        for link in self.servers:
-            claims = [rig.engine.tenancy.claim((0, link), 1, stuck=False) for rig in self.rigs]
-            tenants = {at: Tenant(rig.scorers[link].held(0), claims[at]) for at, rig in enumerate(self.rigs)}
-            for at, lease in divide(WHOLE, tenants).items():
-                engine = self.rigs[at].engine
-                if is_news(lease, engine.tenancy.leases.get((0, link)), claims[at]):
-                    engine.tenancy.hear((0, link), lease)
-                    engine.limit(link, lease.share)
-
-    def play(self, rounds):
+    def play(self, rounds, frozen=()):
+        """The coordinators that are `frozen` do nothing."""
+        awake = {feed: rig for feed, rig in enumerate(self.rigs) if feed not in frozen}
         for _ in range(rounds):
-            for rig in self.rigs:
-                play(rig)
-            self.lease()
+            for rig in awake.values():
+                rig.step()
+            for link, scorer in enumerate(self.scorers):
+                for feed, rig in awake.items():
+                    while rig.down[link]:
+                        scorer.receive(feed, rig.down[link].popleft())
+                work = scorer.next_pass(max(rig.now for rig in self.rigs))
+                for answer in work.finish(work.run()) if work else ():
+                    self.rigs[answer.feed].up[link].append(answer.payload)
+                for feed, rig in awake.items():
+                    rig.deliver(link)
+                    rig.engine.overhear(link, scorer.load, scorer.progress([feed]))
+                assert (scorer.caches.check(), self.models[link].peak <= WHOLE) == ([], True)
 
 
 @pytest.mark.parametrize("count", [1, 2, 3])
@@ -141,7 +160,6 @@ def test_a_contract_that_loses_its_room_in_mid_text_writes_again_within_a_minute
 def quick_turns(monkeypatch):
     """A turn lasts 40 rounds."""
     monkeypatch.setattr(admission, "TURN_S", 40 * STEP_S)
-    monkeypatch.setattr(admission, "_NEXT_TURN_S", 4 * STEP_S)
 
 
 def longest_pauses(lanes, rounds):
@@ -165,6 +183,48 @@ def test_contracts_that_do_not_fit_together_take_turns_and_keep_their_texts(coun
     assert [rig.written[name] for rig, name in asked] == [rig.expected(*x) for x in asked.values()]
 
 
+def test_a_session_that_another_coordinators_keep_out_is_known_to_await_room_and_is_not_read():
+    first, second = (lanes := Lanes(2)).rigs
+    for user, rig in enumerate(lanes.rigs):
+        begin(rig, str(user), 1500, 40, user=user)
+        lanes.play(10)
+    assert (first.engine.lacking_room(), second.engine.lacking_room()) == (set(), {"1"})
+    assert (second.engine.full_firm, lanes.models[0].computed[handle_of("1")]) == (0, 0)
+    lanes.play(70)
+    assert (len(second.written["1"]), second.engine.lacking_room(), second.halted) == (40, set(), [])
+
+
+def test_a_session_opens_at_the_server_that_other_coordinators_leave_free():
+    lanes = Lanes(2, servers=2)
+    for user, rig in enumerate(lanes.rigs):
+        begin(rig, str(user), 1500, user=user)
+        rig.engine.tag(str(user), Tagged(handle_of(str(user)), [7]))
+        lanes.play(10)
+        assert rig.written[str(user)]
+
+
+def test_a_coordinator_that_hangs_keeps_only_the_room_that_nobody_wants():
+    first, second = (lanes := Lanes(2)).rigs
+    asked = begin(first, "first", 1500, 30, user=1)
+    lanes.play(10)
+    lanes.scorers[0].note_silent([0])
+    begin(second, "second", 1500, 20, user=2)
+    lanes.play(30, frozen=[0])
+    assert len(second.written["second"]) == 20
+    lanes.scorers[0].note_silent([])
+    lanes.play(40)
+    assert first.written["first"] == first.expected(*asked)
+
+
+def test_a_faulty_servers_last_turn_cannot_spoil_the_work_of_the_others():
+    rig = limited(WHOLE, WHOLE, weights=(1, 1))
+    rig.engine.overhear(0, Load(last_turn=LAST_TURN))
+    rig.engine.note_stuck(stuck=True)
+    asked = {name: begin(rig, name, 100, 20, bulk=True) for name in "ab"}
+    play(rig, 30)
+    assert rig.written == {name: rig.expected(*each) for name, each in asked.items()}
+
+
 @pytest.mark.parametrize("count", [1, 2])
 def test_no_more_contracts_give_way_than_the_waiter_needs(count, quick_turns):
     lanes = Lanes(count)
@@ -174,7 +234,9 @@ def test_no_more_contracts_give_way_than_the_waiter_needs(count, quick_turns):
     begin(lanes.rigs[-1], "waiter", 600, user=9)
     pauses = longest_pauses(lanes, range(30))
     assert lanes.rigs[-1].written["waiter"]
-    assert pauses.count(0) == 2
+    assert pauses.count(0) == 2 + (
+        count > 1
+    )  # A server lets the others use the room that is kept for growth.
 
 
 def test_a_users_short_drafts_do_not_cost_her_contract_its_turn(quick_turns):

@@ -73,7 +73,7 @@ def test_with_twice_what_fits_all_end_within_the_limit_and_little_is_read_again(
         play(rig)
         for name in running(rig):
             if name not in started and any(str(earlier) not in started for earlier in range(int(name))):
-                assert rig.engine.states.entries[name].borrows
+                assert rig.engine.states.entries[name].yields
             started[name] = None
         if not rig.engine.sessions:
             break

@@ -1,4 +1,4 @@
-"""A world with the gateways' own admission, servers that lease out little room, and long prompts."""
+"""A world with the gateways' own admission, servers with little room, and long prompts."""
 
 import asyncio
 import functools
@@ -15,8 +15,7 @@ from enbanc.gateway.queue.admission import Admission
 from enbanc.store.tables.queue import Open, Tier
 from enbanc.wire.costs import Costs
 from enbanc.wire.feed import Status
-from enbanc.wire.leases import Claim, Lease
-from enbanc.worker.leasing import Tenant, divide, is_news
+from enbanc.worker.pool import Pool
 from tests.simulation.parts import Connection, Coordinator, Server
 from tests.simulation.world import NO_CAP, Move, World
 
@@ -47,17 +46,16 @@ class Crowded(World):
         self.rooms, self.caps, self.unsubmitted = [], [NO_CAP], limits.randint(8, 24)
         for server in self.servers:
             server.restart(NO_CAP)
-        self._wholes = {server: limits.choice([600, 3000, 7000]) for server in self.servers}
-        self._claims: dict[Connection, Claim] = {}
-        self._told: dict[Connection, Lease] = {}
+            server.pool = Pool(server.model, limits.choice([600, 3000, 7000]))
         self._feeds = Feeds(lambda: self.random.choice(self.coordinators).name, limits.choice([1e-4, 1e-2]))
         self.gateways = [self._gateway() for _ in range(limits.choice([1, 2]))]
 
     def moves(self) -> list[Move]:
         bind = functools.partial
         moves = [*super().moves(), self.report, *(bind(self.review, each) for each in self.gateways)]
-        moves += [bind(self.lease, server) for server in self.servers]
-        return moves + [bind(self.claim, each) for each in self.connections if each.coordinator_open]
+        return moves + [
+            bind(self.overhear, x) for x in self.connections if x.coordinator_open and x.server_open
+        ]
 
     def save(self, new: NewSession) -> Session:
         size, bulk = self.limits.choice([0, 0, 300, 2000, 4500]), self.limits.random() < 0.3
@@ -81,7 +79,7 @@ class Crowded(World):
             for x in self.coordinators
         ]
         entries = [entry for each in self.coordinators for entry in each.engine.states.entries.values()]
-        self.seen["out of time"] += any(entry.out_of_time for entry in entries)
+        self.seen["out of time"] += any(x.began_with > len(x.arrival.prefix) for x in entries)
 
     def review(self, gateway: Admission) -> None:
         with mock.patch.object(admission, "time", SimpleNamespace(monotonic=lambda: self.now)):
@@ -89,29 +87,13 @@ class Crowded(World):
 
     def connect(self, coordinator: Coordinator, server: Server) -> None:
         super().connect(coordinator, server)
-        coordinator.engine.limit(self.connections[-1].id, self._wholes[server])
-        coordinator.engine.tenancy.leases[server.firm, server.number] = None
+        coordinator.engine.limit(self.connections[-1].id, server.pool.whole)
 
-    def close_at_coordinator(self, connection: Connection) -> None:
-        if connection.coordinator_open:
-            del connection.coordinator.engine.tenancy.leases[connection.server.firm, connection.server.number]
-        super().close_at_coordinator(connection)
-
-    def claim(self, connection: Connection) -> None:
-        """The newest lease reaches the coordinator, and its newest claim the server."""
-        engine, place = connection.coordinator.engine, (connection.server.firm, connection.server.number)
-        if (lease := self._told.get(connection)) != engine.tenancy.leases[place]:
-            engine.tenancy.hear(place, lease)
-            engine.limit(connection.id, lease.share)
-        elif not connection.down:
-            self._claims[connection] = engine.tenancy.claim(place, 1, stuck=False)
-
-    def lease(self, server: Server) -> None:
-        lanes = {each.id: each for each in self._claims if each.server is server and each.server_open}
-        tenants = {feed: Tenant(server.scorer.held(feed), self._claims[each]) for feed, each in lanes.items()}
-        for feed, lease in divide(self._wholes[server], tenants).items() if tenants else ():
-            if is_news(lease, self._told.get(lanes[feed]), tenants[feed].claim):
-                self._told[lanes[feed]] = lease
+    def overhear(self, connection: Connection) -> None:
+        scorer = connection.server.scorer
+        assert not scorer.caches.check()
+        self.seen["kept out"] += bool((load := scorer.load).roomless)
+        connection.coordinator.engine.overhear(connection.id, load, scorer.progress([connection.id]))
 
     def crash_gateway(self) -> None:
         self.gateways[self.random.randrange(len(self.gateways))] = self._gateway()

@@ -20,7 +20,9 @@ from enbanc.store.schema import migrate
 from enbanc.store.sqlite import executor
 from enbanc.store.sqlite.database import _statements, definition, transact
 from enbanc.store.tables.ledger import Lease
+from enbanc.worker.cache import Caches
 from enbanc.worker.passes import Pass
+from enbanc.worker.pool import Pool
 from enbanc.worker.scorer import Scorer
 from tests.oracle.toys import Toy
 
@@ -151,13 +153,16 @@ class Server:
             return model.probabilities(0, prefix[:-1] if self.is_wrong and len(prefix) > 1 else prefix)
 
         self.model = Toy(model.fingerprint, model.vocabulary.size, row)
+        self.pool: Pool | None = None
         self.restart(cap)
 
     def restart(self, cap: int) -> None:
         self.cap = cap
         self.is_wrong = self.has_erred = False
         """Whether it now gives the row of another prefix, and whether it has done so yet."""
-        self.scorer = Scorer(max_entries=cap, audits=True, probed=True)
+        self.scorer = Scorer(
+            max_entries=cap, audits=True, caches=Caches(pool=lambda _: self.pool), probed=True
+        )
         self.running: Pass | None = None
 
 

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from enbanc.coordinator.placement import admission, room
-from enbanc.wire.leases import DRAFTS
+from enbanc.forest.work import DRAFTS
 from tests.oracle import toys
 from tests.simulation.crowded import Crowded
 from tests.simulation.schedules import FAULTS, calm
@@ -19,7 +19,6 @@ def long_texts_and_short_turns(small_limits: None, monkeypatch: pytest.MonkeyPat
     monkeypatch.setattr(toys, "CONTEXT", 8000)
     monkeypatch.setattr(room, "DRAFTS", DRAFTS)
     monkeypatch.setattr(admission, "TURN_S", 0.5)
-    monkeypatch.setattr(admission, "_NEXT_TURN_S", 0.1)
 
 
 def crowded_storm(seed: int) -> Counter[str]:
@@ -38,4 +37,4 @@ def crowded_storm(seed: int) -> Counter[str]:
 @pytest.mark.parametrize("first", range(0, 2 * SHARD, SHARD))
 def test_every_session_ends_right_once_the_faults_end(first: int) -> None:
     seen = sum(map(crowded_storm, range(first, first + SHARD)), Counter[str]())
-    assert {"queued", "waited for room", "out of time"} <= seen.keys()
+    assert {"queued", "waited for room", "out of time", "kept out"} <= seen.keys()

@@ -4,21 +4,25 @@ import numpy as np
 import pytest
 
 from enbanc.tuning import Tuning
-from enbanc.worker.budget import Budget
+from enbanc.worker.budget import Budget, Wants
 from enbanc.worker.effort import Effort, reading
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.meter import Meter
+from enbanc.worker.mirror import NOTHING, ROOT, TREE
+
+PAUSED = 50
 
 
 def fit(budget, sessions, reading=100):
     """Each session is its nodes, its unread tokens and its urgency."""
     nodes, unread, urgency = np.array(sessions).T
-    reads, served = budget.fit(nodes.copy(), unread.copy(), unread > 0, urgency.astype(float), reading)
-    return reads.tolist(), served.tolist()
+    reads, depths = budget.fit(nodes.copy(), unread.copy(), unread > 0, urgency.astype(float), reading)
+    assert depths.min() >= ROOT
+    return reads.tolist(), (depths == TREE).tolist()
 
 
 def used_to(nodes):
-    budget = Budget(Tuning(catch_up=2))
+    budget = Budget(Meter(), Tuning(catch_up=2))
     for _ in range(5):
         assert fit(budget, [(nodes, 0, 1)]) == ([0], [True])
     return budget
@@ -34,21 +38,70 @@ def test_a_long_prompt_is_read_in_parts_and_drafts_go_with_each():
 
 
 def test_a_prompt_is_spread_over_passes_but_a_short_one_is_read_whole():
-    assert [fit(Budget(Tuning()), [(1, unread, 99)])[0] for unread in (25, 100)] == [[25], [45]]
+    assert [fit(Budget(Meter(), Tuning()), [(1, unread, 99)])[0] for unread in (25, 100)] == [[25], [45]]
 
 
 def test_a_pile_of_urgent_new_sessions_does_not_crowd_out_those_under_way():
     assert fit(used_to(100), [*[(150, 10, 99)] * 40, (20, 0, 1)])[1][-1]
 
 
-def test_a_pass_reads_more_when_prompts_pile_up():
-    reads, _ = fit(Budget(Tuning(drain_passes=10)), [(1, 500, 1)] * 20)
-    assert sum(reads) == 1000
+def timed(token_s=1e-4):
+    """A usual reading is 1,000 tokens, and a pass's fixed time 20 ms."""
+    meter = Meter()
+    meter.token_s, meter.usual_s, meter.is_sure = token_s, 0.02, True
+    budget = Budget(meter, Tuning(turn_s=0.22))
+    budget.most_tokens = 1 << 20
+    return budget
+
+
+def allot(budget, *sessions, now=0.0, held=0):
+    """Each session is its unread tokens, whether they are a prompt, and its urgency. It has five nodes."""
+    unread, new, urgency = np.array(sessions).T
+    unread, none = unread.astype(np.int64), np.zeros(len(unread), np.int64)
+    wants = Wants(none + 5, unread, new > 0, none + held, none > 0, urgency.astype(float))
+    allotted = budget.allot(wants, 8000, now, None, owed=False)
+    budget.record(Effort(), 0.0, writes=allotted.writes)
+    return allotted
+
+
+def test_a_backlog_is_read_shortest_first_in_every_second_pass_and_until_a_beat():
+    budget, sessions = timed(), [(9000, 1, 9), (500, 1, 1), (30, 1, 1), (0, 0, 1)]
+    turn, between = allot(budget, *sessions, now=0.05), allot(budget, *sessions)
+    assert (turn.reads.tolist(), turn.depths.any()) == ([1000, 500, 0, 0], False)
+    assert (between.reads.tolist(), between.depths.tolist()) == (
+        [0, 0, 30, 0],
+        [NOTHING, NOTHING, TREE, TREE],
+    )
+    assert not allot(budget, *sessions).writes
+
+
+def test_with_nothing_to_write_nine_tenths_of_each_pass_go_to_a_burst_of_prompts():
+    budget = timed()
+    assert [allot(budget, *[(3000, 1, 1)] * 200).reads.sum() for _ in range(3)] == [2000] * 3
 
 
 def test_the_prompt_that_has_waited_longest_gets_a_share_however_long_it_is():
-    reads, _ = fit(used_to(100), [*[(1, 100, 2**17)] * 50, (1, 128_000, 2**17.5)])
-    assert (reads[-1], sum(reads)) == (sum(reads) // 4, 133_000 // 33)
+    reads = allot(timed(), *[(200, 1, 2**17)] * 50, (128_000, 1, 2**17.5)).reads
+    assert (reads[-1], reads.sum()) == (500, 2000)
+
+
+def test_lost_sessions_are_read_longest_first_and_ahead_of_drafts_and_prompts_until_none_waits():
+    budget, prompt, running = timed(), (3000, 1, 1e6), (3, 0, 1)
+    first = allot(budget, (2000, 0, 2 * PAUSED), (2100, 0, PAUSED), prompt, running)
+    assert (first.reads.tolist(), first.depths[3]) == ([900, 2100, 187, 3], ROOT)
+    assert allot(budget, (2000, 0, PAUSED), prompt).reads.tolist() == [2000, 187]
+    assert allot(budget, running).depths == [TREE]
+
+
+def test_a_paused_text_that_lacks_little_does_not_wait_for_a_lost_contract():
+    reads = allot(timed(), (90_000, 0, PAUSED), (300, 0, PAUSED), held=np.array([0, 5000])).reads
+    assert reads.tolist() == [2700, 300]
+
+
+def test_a_move_that_nobody_waits_for_and_a_short_reading_cost_no_drafts():
+    budget, moved = timed(), [*[(3000, 0, 2)] * 50, (0, 0, 1)]
+    assert [allot(budget, *moved).depths[-1] for _ in range(4)] == [NOTHING, TREE] * 2
+    assert allot(timed(), (3000, 0, PAUSED), (0, 0, 1)).depths[0] == TREE
 
 
 def test_the_meter_finds_the_cost_of_a_token_despite_stalls():

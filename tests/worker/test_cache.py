@@ -111,6 +111,7 @@ class Firms(Rig):
             self.charged += tokens
             self.reused |= scorer.caches.take_reused().get(0, {})
             assert scorer.caches.use.kept <= self.bounds.tokens
+            assert not scorer.caches.check()
 
     def settle(self):
         self.run()

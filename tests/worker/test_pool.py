@@ -3,6 +3,7 @@
 import copy
 
 import numpy as np
+import pytest
 
 from enbanc.domain.settings import Settings
 from enbanc.forest import varint
@@ -15,10 +16,13 @@ from tests.engine.rig import Rig
 from tests.worker.pooled import Fixed
 
 
-def served(model):
+def served(model, *, planned=True):
+    """Unless the room is `planned`, only the guard at the model's door keeps to it."""
     holdings = Holdings({"folder": model}, 1)
     rig = Rig((1,), models=[Fixed(0, None)])
-    rig.scorers[0] = Scorer(max_entries=1000, audits=True, caches=Caches(pool=holdings.pool))
+    rig.scorers[0] = Scorer(
+        max_entries=1000, audits=True, caches=Caches(pool=holdings.pool) if planned else None
+    )
     rig.connect(0, pooled := holdings.models[model.fingerprint])
     return rig, pooled
 
@@ -29,12 +33,16 @@ def begin(rig, name, size, max_tokens=5):
     return request
 
 
-def test_a_coordinator_that_sends_too_much_gets_the_right_text_from_a_model_within_its_budget():
-    rig, _ = served(model := Fixed(0, 500))
+@pytest.mark.parametrize(("planned", "budget"), [(False, 500), (True, 600)])
+def test_a_coordinator_that_sends_too_much_gets_the_right_text_from_a_model_within_its_budget(
+    planned, budget
+):
+    rig, _ = served(model := Fixed(0, budget), planned=planned)
     requests = {name: begin(rig, name, 200) for name in ("a", "bb", "ccc", "dddd", "eeeee")}
     rig.run()
     assert rig.written == {name: rig.expected(*request) for name, request in requests.items()}
     assert 400 <= model.peak <= 500
+    assert model.computed.total() < 1500 or not planned, "sessions pushed each other out"
 
 
 def test_fingerprints_and_bans_share_one_budget():

@@ -1,6 +1,6 @@
 """A server's waits end when their causes do."""
 
-from enbanc.worker.cache import Bounds, Caches
+from enbanc.worker.cache import Bounds
 from enbanc.worker.joining.routes import Route, Routes
 from tests.worker.test_cache import Firms, text
 
@@ -16,7 +16,7 @@ def test_a_retired_coordinators_listed_address_is_asked_for_the_others():
 def test_a_precedent_that_parked_sessions_left_no_room_for_is_read_once_they_have_gone(monkeypatch):
     firms = Firms(Bounds(300))
     with monkeypatch.context() as parking:
-        parking.setattr(Caches, "_parked", lambda _: Bounds(250, 0))
+        parking.setattr(firms.caches.table, "parked", lambda: Bounds(250, 0))
         firms.caches.tick(0)
         firms.publish("form", text(0, 100))
         firms.score(0)

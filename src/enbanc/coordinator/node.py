@@ -195,7 +195,6 @@ class Coordinator:
             step = panel.engine.step(now)
             for link, payload in step.sends:
                 panel.send(link, payload, now)
-            panel.claim()
             for decided in step.decided:
                 (self._audits if decided.session in audited else self._sessions).decided(decided)
             for halted in step.halted:

@@ -13,7 +13,7 @@ from weakref import WeakSet
 
 from enbanc.coordinator.engine import Decided, Halted
 from enbanc.coordinator.firms.panel import Panel
-from enbanc.coordinator.placement.states import Event, State
+from enbanc.coordinator.placement.states import Event
 from enbanc.coordinator.prefix_cache.followers import with_followers
 from enbanc.coordinator.prefix_cache.sharing import Sharing
 from enbanc.coordinator.timing.stints import Stints
@@ -92,10 +92,10 @@ class OwnedSessions:
         return idle | {x.id: count for x, count in counts.items() if silent.get(x.id) or x.engine.is_writing}
 
     def queue(self) -> dict[str, Queued]:
-        queue = {}
+        queue, roomless = {}, set().union(*(panel.engine.lacking_room() for panel in self._panels))
         for name, draft in self.held.items():
             engine = draft.panel.engine
-            held_back, lacks_room = name in engine.held_back, name in engine.states[State.AWAITING_ROOM]
+            held_back, lacks_room = name in engine.held_back, name in roomless
             if held_back or lacks_room or not draft.tokens:
                 queue[name] = Queued(held_back, draft.session.created_at, draft.size, lacks_room)
         return queue

@@ -35,6 +35,13 @@ HOME      it scores the session
 
 NO_SOURCE = 255
 
+DRAFTS = 64
+"""Tokens of a server's room that are set aside for each session's tree of drafts."""
+FILL = 0.8
+"""New homes and copies fill only this share of that room, so that those under way can grow."""
+LAST_TURN = (1 << 56) - 1
+"""A session's ticket is the number of its turn, plus a multiple of one more than this if it goes last."""
+
 
 @lean_kernel
 def works(role: int, source: int) -> bool:
@@ -108,6 +115,8 @@ class Tagged(msgspec.Struct, frozen=True, array_like=True):
     tags: Annotated[list[Int64], Meta(max_length=2)]
     expendable: bool = False
     """Once the session has ended, a full cache drops it before the others."""
+    ticket: Int64 = 0
+    """Where room is short, the lowest goes first. A session with no tags may have one too."""
 
 
 class Guidance(msgspec.Struct, frozen=True, array_like=True):

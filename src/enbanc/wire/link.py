@@ -8,13 +8,12 @@ from msgspec import Meta
 from enbanc.domain.evaluation import Stance
 from enbanc.domain.outline import Outline
 from enbanc.domain.roster import Vocabulary
-from enbanc.forest.work import Int64
+from enbanc.forest.work import LAST_TURN, Int64
 from enbanc.wire.cells import Cell
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.fleet import Allotted, Apply, Leaving, Marks
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Summons, Testimony
-from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.reuse import CacheNews, CacheUse, Reused
 from enbanc.wire.texts import Found, Part, Sought
 from enbanc.wire.twins import Doubt, LinkFault, Twin
@@ -24,6 +23,7 @@ MAX_REQUEST = 1 << 30
 MAX_ANSWER = 1 << 28
 MAX_MODELS = 16
 MAX_QUEUE = 1 << 30
+MAX_ROOMLESS = 1024
 
 _Name = Annotated[str, Meta(min_length=1, max_length=256)]
 _Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -41,7 +41,7 @@ class Offer(msgspec.Struct, frozen=True):
     probe: _Name
     """A digest of its scores for fixed prefixes."""
     open_tokens: _Count | None = None
-    """An even share of the model's budget, if it has one. Each lane then gets a `Lease`."""
+    """The model's room for open sessions, if it has a limit. All lanes share it, in the order of tickets."""
     successor: Annotated[str, Meta(max_length=256)] = ""
     """The model's present fingerprint, if `model` is its former one, which serves only older rosters."""
     bare_probe: Annotated[str, Meta(max_length=256)] = ""
@@ -117,12 +117,16 @@ class Load(msgspec.Struct, frozen=True, array_like=True):
     held: _Count = 0
     """The tokens of those sessions."""
     reading_s: _Seconds = 0.0
-    """The reading of long texts that it has yet to do."""
+    """The reading that it has yet to do."""
     pair_s: _Seconds = 0.0
     """How much longer a token takes for each token before it."""
     diverted: Annotated[float, Meta(ge=0, le=1)] = 0.0
     """The share of its work that has lately gone to long texts, whatever the drafts: reading, going over and
     bringing back."""
+    last_turn: Annotated[int, Meta(ge=0, le=LAST_TURN)] = 0
+    """The highest in any session's ticket. A coordinator gives higher ones, so no clocks are compared."""
+    roomless: Annotated[tuple[Int64, ...], Meta(max_length=MAX_ROOMLESS)] = ()
+    """The handles of the homes for which lower tickets leave no room."""
 
 
 class ServerReport(msgspec.Struct, tag=2):
@@ -270,7 +274,6 @@ FromWorker = (
     | Enrol
     | Reused
     | Evaluated
-    | Lease
     | Accused
     | Found
     | Testimony
@@ -297,7 +300,6 @@ ToWorker = (
     | Doubts
     | CacheNews
     | Evaluate
-    | Claim
     | Accused
     | Settled
 )

@@ -1,40 +1,39 @@
 """Fixes the tokens of each pass, from what all the mirrors want. It has no clock and no socket."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
-from enbanc.decoding.arrays import F64, I64, Flags
+from enbanc.decoding.arrays import I64, Flags
 from enbanc.forest.scores import Head
 from enbanc.jit import kernel, lean_kernel
 from enbanc.tuning import Tuning
-from enbanc.wire.leases import DRAFTS
-from enbanc.worker.budget import Budget
+from enbanc.worker.budget import TAIL, Allotment, Budget, MakeReady, Wants
 from enbanc.worker.cache import Caches
 from enbanc.worker.disclosure import Disclosure
-from enbanc.worker.long_reads import LongReads
 from enbanc.worker.meter import Meter
-from enbanc.worker.mirror import TAIL, Demands, Mirror
-from enbanc.worker.parking import Parking
+from enbanc.worker.mirror import TREE, Demands, Mirror
 from enbanc.worker.passes import Pass, Share
-from enbanc.worker.recovery import Recovery
 
 _LEAST_TOKEN_S = 1e-9
 """So that a backlog shows before any pass has been timed."""
 _SILENT_S = 0.4
 """A server whose work has no room still answers this often."""
-_STALL_S = 0.15
-"""After a pass that wrote and was this late, the next writes too."""
+_NOTICEABLE_S = 1.0
+"""A short text's progress is reported if reading it takes this long."""
 _NO_NODES = np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.int64)
+
+_Feeds = dict[int, tuple[Mirror, Demands]]
 
 
 @lean_kernel
-def _left(nodes: I64, unread: I64, reads: I64, served: Flags, drafts: bool) -> int:
-    """The tokens that a pass leaves for later ones."""
-    left = 0
+def _left(nodes: I64, unread: I64, reads: I64, depths: I64, waiting: Flags) -> tuple[int, bool]:
+    """The tokens that a pass leaves for the next of its kind, and whether any other work waits."""
+    left, others = 0, False
     for at in range(len(nodes)):
-        left += unread[at] - reads[at] + nodes[at] * (reads[at] < unread[at] or not (served[at] and drafts))
-    return left
+        own = unread[at] - reads[at] + nodes[at] * (reads[at] < unread[at] or depths[at] != TREE)
+        left, others = left + own * (not waiting[at]), others or (own > 0 and waiting[at])
+    return left, others
 
 
 @kernel
@@ -47,16 +46,21 @@ def _readers(reads: I64) -> I64:
     return slots[np.argsort(-reads[slots], kind="mergesort")]
 
 
+def _parts(feeds: _Feeds) -> Iterator[tuple[int, Mirror, Demands, slice]]:
+    """Each with its rows of the `Wants`."""
+    start = 0
+    for feed, (mirror, demand) in feeds.items():
+        yield feed, mirror, demand, slice(start, start := start + len(demand.unread))
+
+
 class Batcher:
     def __init__(
         self, mirrors: Mapping[int, Mirror], caches: Caches, disclosure: Disclosure, tuning: Tuning
     ) -> None:
         """`mirrors` is a live view, by feed."""
         self._mirrors, self._caches, self._disclosure, self._tuning = mirrors, caches, disclosure, tuning
-        self.budget, self.meter, self._recovery = Budget(tuning), Meter(tuning.long_text), Recovery(tuning)
-        self.long_reads, self._long = LongReads(self.meter, tuning), int(tuning.long_text)
-        self.parks = False
-        """Set it once any model that serves here parks sessions."""
+        self.meter = Meter(tuning.long_text)
+        self.budget = Budget(self.meter, tuning)
         self.probed = False
         """As in `Scorer`."""
         self.only_probe_left = False
@@ -65,157 +69,138 @@ class Batcher:
         """Set it to have the coordinators move this server's sessions to the firm's others."""
         self.lacks_room = False
         """Whether work waits although there is no pass. `plan` should then be called now and again."""
-        self._wrote_at, self._has_finished, self._is_catching_up = 0.0, False, False
+        self._wrote_at, self._has_finished = 0.0, False
+        self._wanted: tuple[_Feeds, Wants] | None = None
+        """As of the last pass."""
         self._running: tuple[Pass, float] | None = None
         """The pass under way, and when it began."""
 
+    @property
+    def reading_s(self) -> float:
+        """The reading that it has yet to do."""
+        return float(self.budget.left_s(self._wanted[1]).sum()) if self._wanted else 0.0
+
+    def progress(self, feed: int) -> dict[int, tuple[int, float]]:
+        """As `ServerReport.unread`."""
+        if not self._wanted or feed not in self._wanted[0]:
+            return {}
+        feeds, wants = self._wanted
+        mirror, part = next((mirror, part) for each, mirror, _, part in _parts(feeds) if each == feed)
+        long = min(self._tuning.long_text, _NOTICEABLE_S / max(self.meter.sure_token_s, _LEAST_TOKEN_S))
+        held, unread = wants.held[part], wants.unread[part]
+        if not (slots := np.flatnonzero((unread > TAIL) & (held + unread >= long)).tolist()):
+            return {}
+        waits_s, handles = self.budget.waits_s(wants)[part], mirror.forest.slots["handle"]
+        put_off_s = (self._caches.table.put_off_s(mirror, slot) for slot in slots)
+        return {
+            int(handles[slot]): (int(held[slot]), min(float(waits_s[slot]) + more_s, 3600.0))
+            for slot, more_s in zip(slots, put_off_s, strict=True)
+        }
+
     def plan(self, now: float, idle: list[Mirror]) -> Pass | None:
         """The mirrors that need nothing are added to `idle`."""
-        mirrors, self.only_probe_left = self._mirrors.values(), False
-        held, homes = sum(x.held for x in mirrors), sum(x.homes for x in mirrors)
-        self._long = self._tuning.long_among(held, homes, self.meter.sure_token_s)
+        self.only_probe_left = self.lacks_room = False
+        self._caches.fit()
         if self._has_finished:  # Other sessions may be waiting to read the same text.
             self._has_finished = False
             for mirror in self._mirrors.values():
-                for slot in np.flatnonzero(mirror.demands(self._long).long).tolist():
+                for slot in np.flatnonzero(mirror.demands().unread >= self._tuning.long_text).tolist():
                     self._caches.lend(mirror, slot)
-        feeds, demands = {}, []
+        parks = self._caches.table.survey(now)
+        feeds: _Feeds = {}
         for feed, mirror in self._mirrors.items():
             if not mirror.rests:
-                demand = mirror.demands(self._long)
+                demand = mirror.demands()
                 if mirror.owes or mirror.scored or demand.tokens:
-                    feeds[feed] = mirror
-                    demands.append(demand)
+                    feeds[feed] = mirror, demand
                 else:
                     idle.append(mirror)
-        if not self.parks and not self.long_reads.queue and not any(x.long_tokens for x in demands):
-            return self._write(feeds, demands, None, now)
-        for mirror, demand in (pairs := list(zip(feeds.values(), demands, strict=True))):
-            idle_at = mirror.clocks["idle_at"]
-            idle_at[:] = np.where(demand.unscored, np.nan, np.fmin(idle_at, now))
-        self.long_reads.line_up([(x, at) for x, of in pairs for at in np.flatnonzero(of.long).tolist()], now)
-        parking = Parking(self._mirrors.values(), self._caches, self._long, now)
-        work = self._read_long(parking, now) if self.long_reads.is_turn else None
-        if not work and not (work := self._write(feeds, demands, parking, now)):
-            work = self._read_long(parking, now)
-        if work and not work.writes and now >= self._wrote_at + _SILENT_S / 2:
-            self._show_life(work, feeds, demands)
-        elif not work and self.long_reads.queue and now >= self._wrote_at + _SILENT_S:
-            self._show_life(work := self._begin(Pass(self._disclosure), now), feeds, demands)
-        self.long_reads.is_turn = not work or work.writes
-        self.lacks_room = not work and any(demand.tokens for demand in demands)
-        return work
-
-    def _write(
-        self, feeds: dict[int, Mirror], demands: list[Demands], parking: Parking | None, now: float
-    ) -> Pass | None:
-        """A pass for all but the long reads."""
-        mirrors = feeds.values()
-        owes = any(mirror.owes for mirror in mirrors)
-        if not (owes or any(demand.tokens > demand.long_tokens for demand in demands)):
+        owed = any(mirror.owes for mirror, _ in feeds.values())
+        if not (owed or any(demand.tokens or demand.evicted for _, demand in feeds.values())):
+            self._wanted = None
+            self.budget.rest()
             return None
-        nodes, unread, new = map(np.concatenate, zip(*(demand[:3] for demand in demands), strict=True))
-        urgencies = np.concatenate([mirror.urgencies for mirror in mirrors])
-        able = self._make_room(list(mirrors), demands, urgencies, parking) if parking else None
-        if able is not None:
-            nodes, unread = nodes * able, unread * able
-            if not (owes or able.any()):
-                return None
-        reading = self.budget.reading(min(mirror.model.read_tokens for mirror in mirrors), self.meter.token_s)
-        if (reads := self._recovery.reads(unread, new, urgencies, reading)) is None:
-            (reads, served), drafts = self.budget.fit(nodes, unread, new, urgencies, reading), True
-        else:
-            served, drafts = np.ones(len(nodes), np.bool_), False
-        left = _left(nodes, unread, reads, served, drafts) + sum(demand.awaited for demand in demands)
-        backlog_s = left * max(self.meter.token_s, _LEAST_TOKEN_S)
-        if able is not None:  # What is put off holds up no draft, but must not look omitted.
-            served &= able
-            backlog_s += _LEAST_TOKEN_S * (sum(x.tokens for x in demands) > nodes.sum() + unread.sum())
-        work, start = Pass(self._disclosure), 0
-        for (feed, mirror), demand in zip(feeds.items(), demands, strict=True):
-            part = slice(start, start := start + len(mirror.mine))
-            if mirror.owes or demand.tokens:  # Even an empty answer shows life.
+        columns = ((*x[:4], mirror.parked[: len(x.unread)], mirror.urgencies) for mirror, x in feeds.values())
+        self._wanted = feeds, (wants := Wants(*map(np.concatenate, zip(*columns, strict=True))))
+        most = min(mirror.model.read_tokens for mirror, _ in feeds.values())
+        allotted = self.budget.allot(wants, most, now, self._readier(feeds) if parks else None, owed=owed)
+        if allotted and parks:  # Some may have been parked to make room for others.
+            ready = np.concatenate([self._caches.table.is_ready(mirror) for mirror, _ in feeds.values()])
+            reads, depths, waiting, writes = allotted
+            allotted = Allotment(reads * ready, depths * ready, waiting | ~ready, writes)
+        if allotted and allotted.writes:
+            return self._begin(self._write(feeds, wants, allotted), now)
+        if not allotted and now < self._wrote_at + _SILENT_S:
+            self.lacks_room = True
+            return None
+        work = Pass(self._disclosure, writes=not allotted)
+        for feed, mirror, demand, part in _parts(feeds):
+            if allotted and (own := allotted.reads[part]).any():
+                self._read(work, mirror, own, _readers(own).tolist())
+                work.add(mirror.claim(allotted.depths[part], own)[1])
+            is_quiet = now >= self._wrote_at + _SILENT_S / 2 and (demand.tokens or demand.evicted)
+            if mirror.owes or is_quiet:  # With no lists, it vouches for the last ones and shows life.
+                work.shares.append(self._share(feed, mirror, _NO_NODES, _LEAST_TOKEN_S))
+        return self._begin(work, now)
+
+    def end_pass(self, now: float) -> None:
+        if self._running:
+            (work, started), self._running = self._running, None
+            self.budget.record(work.effort, lasted_s := now - started, writes=work.writes)
+            if work.tokens or not self.probed:  # An empty one lasts as long as a probe, or no time at all.
+                self.meter.record(work.effort, lasted_s)
+            self.meter.apportion(work.effort, lasted_s, writes=work.writes)
+
+    def _readier(self, feeds: _Feeds) -> MakeReady:
+        places = [(mirror, slot) for mirror, demand in feeds.values() for slot in range(len(demand.unread))]
+        return lambda at, more: self._caches.table.make_ready(*places[at], more)
+
+    def _write(self, feeds: _Feeds, wants: Wants, allotted: Allotment) -> Pass:
+        reads, depths, waiting, _ = allotted
+        left, others = _left(wants.nodes, wants.unread, reads, depths, waiting)
+        left += sum(demand.awaited for _, demand in feeds.values())
+        others = others or any(demand.evicted for _, demand in feeds.values())
+        # What waits for room or for a pass of its own holds up no draft, but must not look omitted.
+        backlog_s = left * max(self.meter.token_s, _LEAST_TOKEN_S) + _LEAST_TOKEN_S * others
+        work = Pass(self._disclosure)
+        for feed, mirror, demand, part in _parts(feeds):
+            if mirror.owes or demand.tokens or demand.evicted:  # Even an empty answer shows life.
                 own = reads[part]
                 self._read(work, mirror, own, _readers(own).tolist())
-                chosen, effort = mirror.claim(served[part], own, drafts=drafts)
+                chosen, effort = mirror.claim(depths[part], own)
                 work.add(effort)
                 work.shares.append(self._share(feed, mirror, chosen, backlog_s))
         self.only_probe_left = not backlog_s and any(share.head.unproven for share in work.shares)
         if (precedents := self._caches.read_precedents(max(work.tokens, 1))).tokens:
             work.read += int(precedents.tokens)
             work.add(precedents)
-        return self._begin(work, now)
-
-    def _make_room(
-        self, mirrors: list[Mirror], demands: list[Demands], urgencies: F64, parking: Parking
-    ) -> Flags:
-        """The slots that a writing pass can serve. It brings back the most urgent of the parked ones."""
-        places = [(mirror, slot) for mirror in mirrors for slot in range(len(mirror.mine))]
-        nodes, unread, _, long = map(np.concatenate, zip(*(demand[:4] for demand in demands), strict=True))
-        wanted = (nodes + unread > 0) & ~long
-        needy = np.flatnonzero(wanted & (np.concatenate([x.parked for x in mirrors]) | (unread > DRAFTS)))
-        left_s, granted = self._tuning.turn_s / 2, np.zeros(len(wanted), np.bool_)
-        for at in needy[np.argsort(-urgencies[needy], kind="stable")].tolist():
-            mirror, slot = places[at]
-            if left_s > 0 and parking.make_room(
-                mirror, slot, unread[at], urgent=parking.is_due(mirror, slot)
-            ):
-                left_s -= mirror.parked[slot] * mirror.forest.slots[slot]["read"] * self.meter.each_s.restored
-                granted[at] = True
-        wanted[needy] = False
-        return np.asarray(granted | (wanted & ~np.concatenate([mirror.parked for mirror in mirrors])))
-
-    def _read_long(self, parking: Parking, now: float) -> Pass | None:
-        work = Pass(self._disclosure, writes=False)
-        for text, size in (chosen := self.long_reads.choose(parking, now)):
-            if self._caches.lend(text.mirror, text.slot):  # It now needs more room than was made.
-                continue
-            reads = np.zeros(len(text.mirror.mine), np.int64)
-            reads[text.slot] = size
-            self._read(work, text.mirror, reads, [text.slot])
-            work.add(text.mirror.claim(np.zeros(len(reads), np.bool_), reads, drafts=False)[1])
-        self._has_finished = any(text.end - text.read - size < TAIL for text, size in chosen)
-        return self._begin(work, now) if chosen else None
-
-    def _show_life(self, work: Pass, feeds: dict[int, Mirror], demands: list[Demands]) -> None:
-        """Answer, with no lists, the coordinators that wait only for long reads."""
-        for (feed, mirror), demand in zip(feeds.items(), demands, strict=True):
-            if demand.tokens == demand.long_tokens and (demand.tokens or mirror.owes):
-                work.shares.append(self._share(feed, mirror, _NO_NODES, _LEAST_TOKEN_S))
+        return work
 
     def _begin(self, work: Pass, now: float) -> Pass:
         self._running, work.chores = (work, now), self._caches.take_chores()
         self._wrote_at = now if work.writes else self._wrote_at
+        work.carries_probe = self.probed and not work.scored
         return work
 
     def _read(self, work: Pass, mirror: Mirror, reads: I64, order: list[int]) -> None:
         """`reads` is cut to what is left after any loan."""
         forest = mirror.forest
         for slot in order:
-            self._caches.lend(mirror, slot)
             row = forest.slots[slot]
+            is_whole = reads[slot] >= row["size"] - 1 - row["read"]
+            if self._caches.lend(mirror, slot) and not is_whole and self._caches.table.parks(mirror.model):
+                reads[slot] = 0  # It now needs more room than was made.
             unread = int(row["size"] - 1 - row["read"])
             reads[slot] = size = min(int(reads[slot]), unread)
             if size:
                 row["read"] += size
                 work.read += size
+                self._has_finished |= bool(
+                    unread - size <= TAIL < unread and row["size"] >= self._tuning.long_text
+                )
                 scored = work.writes and size == unread and (mirror.mine[slot] or row["opened"])
                 if not scored:  # else scoring reads it
                     work.reads.append((mirror.model, int(row["handle"]), forest.trunk(slot)[: row["read"]]))
-
-    def end_pass(self, now: float) -> None:
-        if self._running:
-            (work, started), self._running = self._running, None
-            if (lasted_s := now - started) > _STALL_S and self.long_reads.queue and not self._is_catching_up:
-                self._is_catching_up = work.writes and lasted_s > self.meter.lasts_s(work.effort) + _STALL_S
-                self.long_reads.is_turn &= not self._is_catching_up
-            else:
-                self._is_catching_up = False
-            if not work.writes:
-                self.long_reads.record(work.effort, lasted_s)
-            if work.tokens or not self.probed:  # An empty one lasts as long as a probe, or no time at all.
-                self.meter.record(work.effort, lasted_s)
-            self.meter.apportion(work.effort, lasted_s, writes=work.writes)
 
     def _share(self, feed: int, mirror: Mirror, chosen: tuple[I64, I64, I64], backlog_s: float) -> Share:
         unproven = self.probed and len(chosen[0]) > 0

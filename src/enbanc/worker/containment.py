@@ -9,7 +9,8 @@ import numpy as np
 import structlog
 
 from enbanc.decoding.allowed import UNGUIDED, Allowed, lists_forbidden
-from enbanc.decoding.arrays import I32, Batch, Lists, joined
+from enbanc.decoding.arrays import ASK, I32, Batch, Lists, joined
+from enbanc.decoding.codes import UNIT
 from enbanc.decoding.proof import well_formed
 from enbanc.models.base import Model, score_within
 from enbanc.models.probe import probe
@@ -23,9 +24,16 @@ def forget(model: Model, handle: int) -> None:
     attempt("forget", lambda: model.forget(handle))
 
 
-def read(model: Model, handle: int, prefix: I32) -> None:
-    """Reading only warms a cache. If the prefix is at fault, scoring it will fail too."""
-    if not attempt("read", lambda: model.read(handle, prefix)):
+def read(model: Model, handle: int, prefix: I32, *, as_batch: bool = False) -> None:
+    """Reading only warms a cache. If the prefix is at fault, scoring it will fail too.
+
+    A probe that is due can go in a batch, where it would otherwise take a call of its own.
+    """
+    asks = np.zeros(1, ASK)
+    asks["handle"], asks["trunk_size"], asks["k"], asks["top_p"] = handle, len(prefix), 1, UNIT
+    if not attempt(
+        "read", lambda: model.score(Batch(prefix, asks)) if as_batch else model.read(handle, prefix)
+    ):
         forget(model, handle)
 
 
@@ -89,7 +97,7 @@ def _continues(batch: Batch, position: int, earlier: int) -> bool:
     return np.array_equal(batch.prefix(position)[: len(start)], start)
 
 
-def attempt(step: str, call: Callable[[], None]) -> bool:
+def attempt(step: str, call: Callable[[], object]) -> bool:
     """Whether `call` worked. If not, the log names the `step`."""
     try:
         call()

@@ -178,7 +178,5 @@ class Holdings:
             if pool := self._limits.pool(each):
                 held.pools[name] = pool = pools.setdefault(each.state_bytes, pool)
                 held.models[name] = Pooled(each, pool)
-            held.offers.append(
-                replace(offer, open_tokens=pool.whole // self._coordinators) if pool else offer
-            )
+            held.offers.append(replace(offer, open_tokens=pool.whole) if pool else offer)
         return held

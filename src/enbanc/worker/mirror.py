@@ -16,29 +16,18 @@ from enbanc.forest.changes import unpack_edits, with_changes
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.scores import Head, Refinement, model_tag
 from enbanc.forest.trees import NONE, Forest, following
-from enbanc.forest.work import ADD, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_urgencies
+from enbanc.forest.work import ADD, DRAFTS, HOME, NO_SOURCE, STAND_IN, Open, Work, unpack_urgencies
 from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import Model
-from enbanc.wire.leases import DRAFTS
 from enbanc.worker.effort import Effort
 from enbanc.worker.fine_lists import FineLists, any_unrefined
 from enbanc.worker.guiding import follow_guides
 from enbanc.worker.twins.books import BLANK, BOOK
 
-COPY, IDLE, READING, WRITING = range(4)
-"""What a server does with a slot, in the order in which they give up their room."""
-TAIL = 128
-"""So few unread tokens of a long text are read as a short prompt's are."""
-_CLOCK = np.dtype([(name, np.float64) for name in ("queued_at", "fitted_at", "parked_at", "idle_at")])
-"""When a text queued for its reading, last did not lack room, last gave way, and ran out of work; or NaN."""
-
-
-class Ready(NamedTuple):
-    """By slot: the tokens that the model holds ready, and what they are for."""
-
-    tokens: I64
-    kinds: I64
-    total: int
+NOTHING, ROOT, TREE = range(3)
+"""How much of a session a pass scores."""
+_CLOCK = np.dtype([(name, np.float64) for name in ("put_off_at", "parked_at", "idle_at")])
+"""Since when a new text has found no room, when it was last parked, and when it ran out of work; or NaN."""
 
 
 class Demands(NamedTuple):
@@ -48,18 +37,14 @@ class Demands(NamedTuple):
     unread: I64
     """The tokens that must be read before those nodes are scored."""
     new: Flags
-    long: Flags
-    """Whether those tokens are a long read."""
+    held: I64
+    """The tokens before those."""
     tokens: int
     """Of both kinds, in all."""
-    long_tokens: int
+    evicted: int
+    """How many of the sessions that this server is to score have no room."""
     awaited: int
     """The tokens that twins owe of the sessions that this server is to score."""
-
-
-@lean_kernel
-def _is_long_read(slot: np.void, long: int) -> bool:
-    return bool(slot["size"] >= long and slot["size"] - slot["read"] > TAIL)
 
 
 @lean_kernel
@@ -70,32 +55,25 @@ def _needs_pass(node: np.void) -> bool:
 
 @kernel
 def _demands(
-    nodes: Records, slots: Records, mine: Flags, waits: Flags, long: int
-) -> tuple[I64, I64, Flags, Flags, int, int, int]:
+    nodes: Records, slots: Records, mine: Flags, waits: Flags, evicted: Flags
+) -> tuple[I64, I64, Flags, I64, int, int, int]:
     unscored, unread = np.zeros(len(slots), np.int64), np.zeros(len(slots), np.int64)
-    new, longs = np.empty(len(slots), np.bool_), np.zeros(len(slots), np.bool_)
-    apart = awaited = 0
+    new, held = np.empty(len(slots), np.bool_), np.empty(len(slots), np.int64)
+    roomless = awaited = 0
     for node in nodes:
         if node["size"] and _needs_pass(node):
             slot = node["slot"]
             unscored[slot] += mine[slot] or (slots[slot]["opened"] > 0 and node["parent"] == NONE)
     for index, slot in enumerate(slots):
         unread[index], new[index] = max(slot["size"] - 1 - slot["read"], 0), slot["opened"] > 0
-        if waits[index]:
+        held[index] = slot["read"]
+        if evicted[index]:
+            unscored[index] = unread[index] = 0
+            roomless += mine[index]
+        elif waits[index]:
             unscored[index] = unread[index] = 0
             awaited += (slot["size"] - slot["read"]) * mine[index]
-        elif _is_long_read(slot, long):
-            longs[index], apart = True, apart + unscored[index] + unread[index]
-    return unscored, unread, new, longs, unscored.sum() + unread.sum(), apart, awaited
-
-
-@kernel
-def _ready(slots: Records, mine: Flags, parked: Flags, long: int) -> tuple[I64, I64, int]:
-    tokens, kinds = np.zeros(len(slots), np.int64), np.empty(len(slots), np.int64)
-    for index, slot in enumerate(slots):
-        tokens[index] = (slot["read"] + DRAFTS) * (slot["size"] > 0 and not parked[index])
-        kinds[index] = COPY if not mine[index] else READING if _is_long_read(slot, long) else WRITING
-    return tokens, kinds, tokens.sum()
+    return unscored, unread, new, held, unscored.sum() + unread.sum(), roomless, awaited
 
 
 @lean_kernel
@@ -107,30 +85,31 @@ def _highest_added(edits: I64) -> int:
 
 
 @kernel
-def _survey(slots: Records, roles: U8, in_use: Flags) -> tuple[I64, Flags, int, int, int, int]:
+def _survey(slots: Records, roles: U8, in_use: Flags) -> tuple[I64, Flags, int, int, int, int, int]:
     """Brings `in_use` up to date. Returns the slots where it changed, then `Mirror`'s `mine` and counts."""
     changed, mine = np.empty(len(slots), np.int64), np.empty(len(slots), np.bool_)
-    changes = sessions = scored = homes = held = 0
+    changes = sessions = scored = homes = held = taken = 0
     for index, slot in enumerate(slots):
         is_open, mine[index] = slot["size"] > 0, roles[index] >= STAND_IN
         if in_use[index] != is_open:
             in_use[index], changed[changes], changes = is_open, index, changes + 1
         sessions, scored = sessions + is_open, scored + mine[index]
+        taken += (slot["size"] + DRAFTS) * is_open
         if roles[index] == HOME:
             homes, held = homes + 1, held + (slot["size"] + DRAFTS) * is_open
-    return changed[:changes], mine, sessions, scored, homes, held
+    return changed[:changes], mine, sessions, scored, homes, held, taken
 
 
 @kernel
 def _claim(
-    nodes: Records, slots: Records, flags: tuple[Flags, Flags, Flags], served: Flags, reads: I64, drafts: bool
+    nodes: Records, slots: Records, flags: tuple[Flags, Flags, Flags], depths: I64, reads: I64
 ) -> tuple[I64, I64, I64, int, int, int, int]:
     """Returns the columns of the nodes, and then an `Effort`."""
     (mine, waits, parked), wanted = flags, np.empty((3, len(nodes)), np.int64)
     count = context = pairs = restored = 0
     for index, slot in enumerate(slots):
         held, first = slot["read"] - reads[index], count
-        ready = served[index] and not waits[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
+        ready = depths[index] and not waits[index] and slot["size"] and slot["read"] + 1 >= slot["size"]
         node = slot["root"] if ready and (mine[index] or slot["opened"]) else NONE
         while node != NONE:
             if _needs_pass(nodes[node]):
@@ -138,7 +117,7 @@ def _claim(
                 wanted[0, count] = node
                 wanted[1, count], wanted[2, count] = nodes[node]["digest"], nodes[node]["level"]
                 count, pairs = count + 1, pairs + nodes[node]["size"] - 1
-            node = following(nodes, slot["root"], node) if mine[index] and drafts else NONE
+            node = following(nodes, slot["root"], node) if mine[index] and depths[index] == TREE else NONE
         if reads[index] or count > first:
             context, pairs = context + held, pairs + reads[index] * (2 * held + reads[index] - 1) // 2
             restored, parked[index] = restored + held * parked[index], False
@@ -167,6 +146,8 @@ class Mirror:
         self.parked: Flags = np.zeros(0, np.bool_)
         """The slots whose states must be brought back before they are served."""
         self._has_parked = False
+        self.evicted: Flags = np.zeros(0, np.bool_)
+        """The slots for whose states there is no room. They are neither read nor scored."""
         self.clocks: Records = np.zeros(0, _CLOCK)
         self.behind = 0
         """How many of their tokens are overdue."""
@@ -178,8 +159,8 @@ class Mirror:
         """The slots that this work opened or closed."""
         self.sessions = self.scored = self.homes = 0
         """How many sessions it has, how many this server scores, and how many have their home here."""
-        self.held = 0
-        """The room that those take."""
+        self.held = self.taken = 0
+        """The room that those ask for, and that all its sessions do."""
         self.urgencies: F64 = np.zeros(0)
         self.fine_lists = FineLists()
         self._is_awaited, self._is_unrefined = True, False
@@ -207,8 +188,9 @@ class Mirror:
         self.sources = with_changes(self.sources, work.sources, len(roles), NO_SOURCE)
         self.urgencies = unpack_urgencies(work.urgencies, roles, self.sources)
         if len(roles) > len(self.books):
-            columns = self.books, self.waits, self.parked, self.clocks
-            self.books, self.waits, self.parked, self.clocks = (grown(each, len(roles)) for each in columns)
+            columns = self.books, self.waits, self.parked, self.evicted, self.clocks
+            longer = (grown(each, len(roles)) for each in columns)
+            self.books, self.waits, self.parked, self.evicted, self.clocks = longer
         for opening in work.opens:
             self._open(opening)
             self.books[opening.slot], self.waits[opening.slot] = BLANK, False
@@ -228,15 +210,12 @@ class Mirror:
         self._is_awaited, self.rests = self._is_awaited or work.awaited, False
         self._is_unrefined = any_unrefined(self.forest.nodes)
         survey = _survey(self.forest.slots, roles, in_use := grown(self.in_use, len(roles)))
-        changed, self.mine, self.sessions, self.scored, self.homes, self.held = survey
+        changed, self.mine, self.sessions, self.scored, self.homes, self.held, self.taken = survey
+        self.evicted[changed] = False
         self.in_use, self.changed = in_use, changed.tolist()
 
-    def demands(self, long: int) -> Demands:
-        """A text of `long` tokens is long."""
-        return Demands(*_demands(self.forest.nodes, self.forest.slots, self.mine, self.waits, long))
-
-    def ready(self, long: int) -> Ready:
-        return Ready(*_ready(self.forest.slots, self.mine, self.parked, long))
+    def demands(self) -> Demands:
+        return Demands(*_demands(self.forest.nodes, self.forest.slots, self.mine, self.waits, self.evicted))
 
     def park(self, slot: int) -> tuple[int, I32]:
         """Returns its handle and the text to keep. Scored drafts are lost, so as many tokens are unread."""
@@ -246,13 +225,13 @@ class Mirror:
         row["read"], self._has_parked = max(row["read"] - lost, 0), True
         return int(row["handle"]), kept
 
-    def claim(self, served: Flags, reads: I64, *, drafts: bool) -> tuple[tuple[I64, I64, I64], Effort]:
-        """Every node of those slots that can be scored now and has not been, with its digest and level.
+    def claim(self, depths: I64, reads: I64) -> tuple[tuple[I64, I64, I64], Effort]:
+        """Every node to those depths that can be scored now and has not been, with its digest and level.
 
         Parents come first. They count as scored. The effort includes the `reads` that have just been made.
         """
-        flags = self.mine, self.waits, self.parked
-        found = _claim(self.forest.nodes, self.forest.slots, flags, served, reads, drafts)
+        flags = self.mine, self.waits | self.evicted, self.parked
+        found = _claim(self.forest.nodes, self.forest.slots, flags, depths, reads)
         return found[:3], Effort(*found[3:])
 
     def next_head(self, *, unproven: bool) -> Head:

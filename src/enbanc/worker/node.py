@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
 from enbanc.forest.errors import ProtocolError
+from enbanc.forest.work import DRAFTS
 from enbanc.memory import return_freed_memory
 from enbanc.models.bans import with_bans
 from enbanc.models.probe import score_one_token
@@ -28,10 +29,9 @@ from enbanc.wire.channel import Channel, Guard, encode
 from enbanc.wire.evaluation import Evaluate, Evaluated
 from enbanc.wire.feed import SILENCE_S
 from enbanc.wire.fleet import Allotted, Apply, Leaving
-from enbanc.wire.frames import LANES, frame
+from enbanc.wire.frames import frame
 from enbanc.wire.hearing import Summons
 from enbanc.wire.identity.credentials import Credentials, Role
-from enbanc.wire.leases import DRAFTS, Claim, Lease
 from enbanc.wire.link import (
     Accused,
     Certificate,
@@ -65,13 +65,11 @@ from enbanc.worker.evaluations import Evaluations
 from enbanc.worker.holdings import Holdings
 from enbanc.worker.joining.dialler import Dialler
 from enbanc.worker.kept_doubts import keep_doubt, kept_doubts
-from enbanc.worker.leasing import Tenant, divide, is_news
 from enbanc.worker.long_passes import excused_s
 from enbanc.worker.marks import marks_of
 from enbanc.worker.notes_folder import notes_folder
 from enbanc.worker.pacer import Pacer
 from enbanc.worker.passes import Answer
-from enbanc.worker.pool import Pool
 from enbanc.worker.record import DisclosureLog
 from enbanc.worker.scorer import Scorer, warm
 from enbanc.worker.status.timesheet import Timesheet
@@ -87,16 +85,11 @@ _PROBE_S = 10.0
 """How often all the probes are scored, busy or idle. A short one follows every pass."""
 _WEIGHTS_S = 10.0
 """Between two digests of all the weights. Each reads as much memory as one pass does."""
-_LEASE_S = 0.05
 _QUIET_S = 3.0
 """A coordinator that has been silent for this long keeps only the room that no other wants."""
 _LEAST_PASSES = 3
 _PROMPT_ECHO_S = 0.005
 _MOST_SUMMONSES = 256
-_WITNESS = -1
-"""In place of a feed, for the room that a disputed text takes."""
-_ROOM_S = 20.0
-"""How long that text waits for sessions to give way. A coordinator that hangs would never let them."""
 _STUCK_S = 0.75
 """A coordinator that works is heard more often than this."""
 _FAREWELL_S = 1.0
@@ -133,18 +126,11 @@ class Worker:
         self.feed_ids = itertools.count()
         self.routes: dict[int, tuple[Uplink, int, str]] = {}
         """Where each of the scorer's feeds leads: a connection, a lane and the model that serves it."""
-        self.claims: dict[int, Claim] = {}
-        """By feed."""
-        self.claimed = asyncio.Event()
-        """Set at the first claim. Only a model with `open_tokens` gets any."""
         self.relieved: set[int] = set()
         """The feeds whose coordinators have let this server leave."""
         self.summonses: deque[tuple[Uplink, Summons]] = deque(maxlen=_MOST_SUMMONSES)
         self._testimony_read = 0
         """Of the first one's text."""
-        self._testimony_room: dict[Pool, int] = {}
-        self._cramped_at = math.inf
-        """Since when it has lacked that room."""
         self.notices: dict[str, str] = {}
         self.spent = asyncio.Event()
         """As in a coordinator's `Notice`."""
@@ -239,7 +225,7 @@ class Worker:
     async def _serve(self, stop: asyncio.Event) -> None:
         async with asyncio.TaskGroup() as group:
             jobs = [self._passes(), self._reports(), self._pacer.stall_at_random(), return_freed_memory()]
-            jobs += [self._follow_settings(), self._leases(), Watch(self, self._report).run(), self._probes()]
+            jobs += [self._follow_settings(), Watch(self, self._report).run(), self._probes()]
             jobs += [self._check_weights(), *([self._record.keep()] if self._record else [])]
             tasks = [group.create_task(job) for job in jobs]
             ends = [group.create_task(event.wait()) for event in (stop, self.spent)]
@@ -311,29 +297,6 @@ class Worker:
                 if not self.holdings.withdraw(error.model, self._in_use()):
                     raise
 
-    async def _leases(self) -> NoReturn:
-        told: dict[int, Lease] = {}
-        while True:
-            await self.claimed.wait()
-            await asyncio.sleep(_LEASE_S)
-            told = {feed: lease for feed, lease in told.items() if feed in self.claims}
-            for pool, tenants in self._tenants().items():
-                for feed, lease in divide(pool.whole, tenants).items():
-                    if feed != _WITNESS and is_news(lease, told.get(feed), tenants[feed].claim):
-                        told[feed] = lease
-                        self.routes[feed][0].send(lease)
-
-    def _tenants(self) -> dict[Pool, dict[int, Tenant]]:
-        tenants = {
-            pool: {_WITNESS: Tenant(size, Claim(LANES[0]))} for pool, size in self._testimony_room.items()
-        }
-        for feed, claim in self.claims.items():
-            uplink, _, model = self.routes[feed]
-            if pool := self.holdings.pool(model):
-                heeded = claim if uplink.quiet_s < _QUIET_S else replace(claim, stuck=True)
-                tenants.setdefault(pool, {})[feed] = Tenant(self.scorer.held(feed), heeded)
-        return tenants
-
     def _in_use(self) -> set[str] | None:
         """None unless a coordinator has said which models are. To be asked for none is no such word."""
         said = [uplink.needed for uplink in self.connections if uplink.needed is not None]
@@ -357,7 +320,8 @@ class Worker:
                 await asyncio.sleep(0.002)
             while self.summonses and await self._testify(*self.summonses[0]):
                 self.summonses.popleft()
-                self._testimony_read, self._testimony_room, self._cramped_at = 0, {}, math.inf
+                self._testimony_read = 0
+                self.caches.table.reserved.clear()
             while wait_s := self.scorer.linger(time.monotonic()):
                 self.timesheet.begin("idle", time.monotonic())
                 self.asked.clear()
@@ -405,7 +369,7 @@ class Worker:
             await (self._pacer.run(run, read, started) if read.tokens else self._pacer.aside(run))
             self.twins.unproven = False
             self._report.read += int(read.tokens)
-        elif not self.summonses or self._cramped_at < math.inf:
+        elif not self.summonses:
             self.timesheet.begin("idle", time.monotonic())
             self.asked.clear()
             await self.asked.wait()
@@ -416,17 +380,16 @@ class Worker:
             model, start = self.holdings.models[summons.model], self._testimony_read
             text = disputed_text(model, summons)
             end = start + self.scorer.batcher.budget.reading(model.read_tokens, self.scorer.token_s)
-            if end < len(text) and (pool := self.holdings.pool(summons.model)):
-                self._testimony_room = {pool: len(text) + DRAFTS}
-            if end < len(text) and not self.caches.has_room(model, len(text)):
-                self._cramped_at = min(self._cramped_at, time.monotonic())
-                if time.monotonic() < self._cramped_at + _ROOM_S:
-                    return False
-            elif end < len(text):
+            if (pool := self.holdings.pool(summons.model)) and not start:
+                self.caches.table.reserved[pool] = len(text) + DRAFTS
+                self.caches.fit()
+                self.caches.table.survey(time.monotonic())
+                await self._pacer.aside(partial(run_chores, self.caches.take_chores()))
+            if end < len(text):
                 await self._pacer.run(
                     partial(read_ahead, model, text[:end]), reading(start, end), self._pacer.now()
                 )
-                self._testimony_read, self._cramped_at = end, math.inf
+                self._testimony_read = end
                 return False
             work, effort = partial(give_testimony, model, summons), reading(min(start, len(text)), len(text))
             uplink.send(await self._pacer.run(work, effort, self._pacer.now()))
@@ -450,6 +413,7 @@ class Worker:
         while True:
             self.caches.tick(time.monotonic())
             self.scorer.texts.tick(time.monotonic())
+            self.scorer.note_silent(feed for feed, (x, *_) in self.routes.items() if x.quiet_s >= _QUIET_S)
             has_news = self.scorer.inventory.survey()
             if has_news or self.caches.has_chores or self.scorer.batcher.lacks_room or self.summonses:
                 self.asked.set()
@@ -569,9 +533,6 @@ class Uplink(Channel[ToWorker]):
             case Summons():
                 worker.summonses.append((self, message))
                 worker.asked.set()
-            case Claim(lane) if lane in self._feeds:
-                worker.claims[self._feeds[lane]] = message
-                worker.claimed.set()
             case Needed(models):
                 self.needed = models
             case Erased(handles):
@@ -589,7 +550,7 @@ class Uplink(Channel[ToWorker]):
                 self.echo = message
                 self._round_trip_s = min(self._round_trip_s, trip_s := max(time.monotonic() - sent_at, 0))
                 if trip_s < self._round_trip_s + _PROMPT_ECHO_S:
-                    worker.scorer.batcher.long_reads.offset_s = message.clock - sent_at - trip_s / 2
+                    worker.scorer.batcher.budget.offset_s = message.clock - sent_at - trip_s / 2
             case Doubts(doubts):
                 worker.doubt(doubts)
             case Notice(reason, successors, spent, taken):
@@ -636,5 +597,4 @@ class Uplink(Channel[ToWorker]):
     def _release(self, lane: int) -> None:
         feed = self._feeds.pop(lane)
         del self._worker.routes[feed]
-        self._worker.claims.pop(feed, None)
         self._worker.scorer.detach(feed)

@@ -77,7 +77,9 @@ class Pass:
     pairs: float = 0
     restored: float = 0
     writes: bool = True
-    """Otherwise it only reads long texts."""
+    """Otherwise it only reads."""
+    carries_probe: bool = False
+    """Whether its last reading is to take along the probe for the pass before, as scoring would."""
     _fine: list[tuple[Lists, Records]] = field(default_factory=list)
     """For each share, its lists before any was made coarse, and their remarks."""
 
@@ -104,8 +106,8 @@ class Pass:
     def run(self) -> list[Answer]:
         """On the models' thread. `finish` must follow."""
         run_chores(self.chores)
-        for model, handle, prefix in self.reads:
-            containment.read(model, handle, prefix)
+        for count, each in enumerate(self.reads, 1):
+            containment.read(*each, as_batch=self.carries_probe and count == len(self.reads))
         answers, rules = [], Rules()
         barred = [rules.add(share.questions.batch, share.questions.guided) for share in self.shares]
         scored = _score(self.shares, allowed := rules.allowed())

@@ -1,6 +1,6 @@
 """Keeps a model's caches within its `open_tokens`, whoever asks it for whatever.
 
-Leases and `parking.py` see to it that this seldom has to act by itself. When it does, the text that gives way
+`cache/table.py` plans the room, so this seldom has to act by itself. When it does, the text that gives way
 is parked, or else read again if it is needed, which changes no score. Only a text that is longer than the
 whole budget exceeds it, and alone.
 
@@ -64,6 +64,10 @@ class Pool:
     @property
     def whole(self) -> int:
         return self.tokens + self.parking
+
+    def is_parked(self, handle: int) -> bool:
+        """Any thread may ask."""
+        return handle in self._parked
 
     def hold(self, texts: Mapping[int, I32]) -> None:
         """Make room for these handles' caches to have those texts, and bring back what they have parked."""

@@ -1,6 +1,7 @@
 """Follows every coordinator's work, and gives out passes. It has no clock and no socket."""
 
 from collections.abc import Iterable, Iterator
+from itertools import chain, islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,15 +12,15 @@ from enbanc.decoding.blend import UNIFORM
 from enbanc.forest.changes import pack_edits
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.trees import Forest
-from enbanc.forest.work import REFINE, Terms, Work
+from enbanc.forest.work import HOME, REFINE, Terms, Work
 from enbanc.memory import keep_freed_memory
 from enbanc.models.base import Model
 from enbanc.models.flat import FlatModel
 from enbanc.tuning import Tuning
-from enbanc.wire.link import Load
+from enbanc.wire.link import MAX_ROOMLESS, Load
 from enbanc.worker import guiding, meter
 from enbanc.worker.batcher import Batcher
-from enbanc.worker.cache import Caches
+from enbanc.worker.cache import Caches, table
 from enbanc.worker.disclosure import Disclosure
 from enbanc.worker.gathering import Gathering
 from enbanc.worker.inventory import Inventory
@@ -47,6 +48,7 @@ class Scorer:
         self._models: dict[int, Model] = {}
         self._mirrors: dict[int, Mirror] = {}
         self.caches = caches or Caches()
+        self.caches.table.long = self._tuning.long_text
         self.texts = Texts(
             self._texts_of, lambda feed, tags: self.caches.texts_like(self._models[feed], tags)
         )
@@ -73,12 +75,19 @@ class Scorer:
 
     @property
     def load(self) -> Load:
-        held, reading_s = (
-            sum(x.held for x in self._mirrors.values()),
-            min(self.batcher.long_reads.backlog_s, 3600),
+        meter, mirrors = self.batcher.meter, self._mirrors.values()
+        roomless = (x.forest.slots["handle"][x.evicted & (x.roles == HOME)].tolist() for x in mirrors)
+        return Load(
+            homes=self.homes,
+            token_s=meter.sure_token_s,
+            leaving=self.leaving,
+            held=sum(mirror.held for mirror in mirrors),
+            reading_s=min(self.batcher.reading_s, 3600),
+            pair_s=meter.each_s.pairs,
+            diverted=meter.diverted,
+            last_turn=self.caches.last_turn,
+            roomless=tuple(islice(chain.from_iterable(roomless), MAX_ROOMLESS)),
         )
-        costs = self.batcher.meter.each_s.pairs, self.batcher.meter.diverted
-        return Load(self.homes, self.batcher.meter.sure_token_s, self.leaving, held, reading_s, *costs)
 
     @property
     def leaving(self) -> bool:
@@ -90,10 +99,11 @@ class Scorer:
 
     def progress(self, feeds: Iterable[int]) -> dict[int, tuple[int, float]]:
         """As `ServerReport.unread`."""
-        mirrors = (
-            self._mirrors[feed] for feed in feeds if feed in self._mirrors and self.batcher.long_reads.queue
-        )
-        return {handle: each for x in mirrors for handle, each in self.batcher.long_reads.progress(x).items()}
+        return {handle: each for feed in feeds for handle, each in self.batcher.progress(feed).items()}
+
+    def note_silent(self, feeds: Iterable[int]) -> None:
+        """These feeds' coordinators may hang, so their sessions keep only the room that no other wants."""
+        self.caches.table.silent = {self._mirrors[feed] for feed in feeds if feed in self._mirrors}
 
     @property
     def token_s(self) -> float:
@@ -111,7 +121,6 @@ class Scorer:
 
     def attach(self, feed: int, model: Model) -> None:
         self._models[feed] = model
-        self.batcher.parks |= bool((pool := self.caches.pool(model.fingerprint)) and pool.parking)
 
     def model(self, feed: int) -> Model:
         return self._models[feed]
@@ -148,7 +157,7 @@ class Scorer:
     def linger(self, now: float) -> float:
         """How much longer to wait for coordinators before the next pass."""
         self.batcher.end_pass(now)
-        if self.batcher.long_reads.queue:
+        if self.batcher.budget.is_behind:
             return 0
         usual_s, tuning = self.batcher.meter.usual_s, self._tuning
         if self.batcher.only_probe_left and (wait_s := self._gathering.lull(now, tuning.lull * usual_s)):
@@ -200,7 +209,7 @@ def warm() -> None:
     meter.warm()
     guiding.warm()
     digest_of(forest.tokens[:1])
-    Mirror(FlatModel(), 0, 0).ready(1)
+    table.warm(forest.slots)
     scorer = Scorer(max_entries=1, audits=False)
     scorer.attach(0, FlatModel())
     edits = pack_edits(np.array([[REFINE, 0, 0, 0]]))

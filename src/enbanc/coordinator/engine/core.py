@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, KeysView, Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from enbanc.constraints.guide import Speller
 from enbanc.coordinator.draft_trees import DraftTrees
@@ -96,7 +97,6 @@ class Engine:
         self._admission = Admission(
             self.states, self._dispatch, self.fairness.must_wait, long_lists, self.counters
         )
-        self.tenancy = self._admission.tenancy
         self.disputes: dict[Dispute, Evidence] = {}
         """Found by `receive`. Its caller must take those servers away, and call `distrust`."""
         self._away = np.ones(len(roster.members), np.bool_)
@@ -129,7 +129,12 @@ class Engine:
     @property
     def full_firm(self) -> int | None:
         """The firm for whose room sessions wait, if any do."""
-        return self._admission.full_firm
+        firms = self._admission.full_firm, *self._admission.kept_out().values()
+        return next((firm for firm in firms if firm is not None), None)
+
+    def lacking_room(self) -> set[str]:
+        """The sessions that await room, here or at a server that other coordinators share."""
+        return self.states[State.AWAITING_ROOM].keys() | self._admission.kept_out().keys()
 
     def set_clock(self, offset_s: float) -> None:
         """Note what Unix time is ahead of `now`. The firms' turns keep in step with it."""
@@ -216,7 +221,7 @@ class Engine:
         if entry := self.states.entries.get(session):
             entry.tagged, entry.key = tagged, tagged.tags[0] if key is None else key
             if entry.slot is not None:
-                self._dispatch.tag(entry.slot, tagged)
+                self._tell_tags(entry)
 
     def close(self, session: str) -> None:
         self.notify(session, Event.CLOSED)
@@ -257,6 +262,7 @@ class Engine:
 
     def detach(self, link: int) -> None:
         self._dispatch.detach(link)
+        self._admission.roomless.pop(link, None)
         self._count_firms()
         self._policy.wanted = True
 
@@ -270,6 +276,9 @@ class Engine:
     ) -> None:
         """Note what a server reports, and when it last said that it was in a long pass."""
         self._dispatch.overhear(link, load, unread or {}, working_at)
+        if source := self._dispatch.source(link):
+            self._policy.wanted |= bool(load.roomless)  # Their turns must not run meanwhile.
+            self._admission.hear(link, source.firm, load)
 
     def note_twins(self, link: int, linked: Iterable[int]) -> None:
         """The twins that a server exchanges state with, and watches."""
@@ -279,6 +288,11 @@ class Engine:
     def note_outage(self, began: float, now: float) -> None:
         """A firm has been silent since then."""
         self._admission.note_outage(began, now)
+
+    def note_stuck(self, *, stuck: bool) -> None:
+        """Whether a firm has been away for so long that other rosters should have the servers' room."""
+        self._policy.wanted |= stuck != self._admission.is_stuck
+        self._admission.is_stuck = stuck
 
     def alarm(self, link: int, twin: int) -> bool:
         """A server says that its twin is frozen. Returns whether that calls for a step."""
@@ -455,10 +469,16 @@ class Engine:
             # With no tag, a session that resumes still prefers the homes that have read it.
             own = handle_of(entry.session) if entry.has_waited else None
             self._dispatch.admit(slot, entry.key if entry.tagged else own, entry.tagged, entry.servers, room)
+            entry.ticket = 0
             if entry.servers:  # It goes to its caches. If they are lost, it is read ahead of new prompts.
                 self._editor.opened.remove(slot)
                 self._dispatch.pressing, entry.servers = True, b""
             self._policy.admit(slot, entry.started, now)
+
+    def _tell_tags(self, entry: Entry) -> None:
+        assert entry.slot is not None
+        tagged = entry.tagged or Tagged(handle_of(entry.session), [])
+        self._dispatch.tag(entry.slot, replace(tagged, ticket=entry.ticket))
 
     def _unseat(self, slot: int) -> None:
         del self._names[slot]
@@ -534,11 +554,14 @@ class Engine:
             self.counters["parked"] += 1
         for entry in self._admission.crowded_out():
             self._move(entry, Event.GAVE_WAY)
+        self._admission.renew_turns(now)
         self._seat(now)
-        if finished := self._admission.turns_over(now):
-            for entry in finished:
+        if leaving := self._admission.in_the_way():
+            for entry in leaving:
                 self._move(entry, Event.GAVE_WAY)
             self._seat(now)
+        for entry in self._admission.new_tickets():
+            self._tell_tags(entry)
 
     def _send(self, now: float) -> list[tuple[int, bytes]]:
         self._admit(now)

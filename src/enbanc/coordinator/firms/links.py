@@ -37,7 +37,6 @@ from enbanc.wire.fleet import Allotted, Apply, Leaving
 from enbanc.wire.frames import LANES
 from enbanc.wire.hearing import Testimony
 from enbanc.wire.identity.credentials import Role
-from enbanc.wire.leases import Lease
 from enbanc.wire.link import (
     Accused,
     Certificate,
@@ -331,11 +330,6 @@ class Downlink(Channel[FromWorker]):
                         self.send(MayLeave(lane))
                 self._sample()
                 self._renew()
-            case Lease(lane) if self.hello:
-                if lane in self._lanes:  # otherwise it crossed our release
-                    panel, seat = self._lanes[lane]
-                    panel.lease(seat, message)
-                    self._links.on_work()
             case Found(lane) if self.hello:
                 if lane in self._lanes:
                     self._carriers[lane].hear(message)

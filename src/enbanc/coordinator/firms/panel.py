@@ -10,16 +10,13 @@ from typing import Protocol
 from enbanc.coordinator.engine import Engine
 from enbanc.coordinator.firms.waits import Waits
 from enbanc.coordinator.placement.carrier import Carrier
-from enbanc.coordinator.placement.tenancy import Place
 from enbanc.coordinator.prefix_cache.publisher import Publisher
 from enbanc.coordinator.verify.servers import caps_of
 from enbanc.domain.roster import Roster
 from enbanc.domain.tokenizer import Tokenizer
 from enbanc.store.tables.standing import Cap, ServerId
-from enbanc.wire.channel import encode
 from enbanc.wire.feed import SILENCE_S, STANDING_S
 from enbanc.wire.frames import frame
-from enbanc.wire.leases import Claim, Lease
 from enbanc.wire.link import Cover, Hello, Offer
 
 _IDLE_S = 0.5
@@ -52,10 +49,6 @@ class Seat:
     proven: bool = False
     """Whether it has ever been out of debt. Reconnecting, alone, does not end a firm's silence."""
     waits: Waits = field(default_factory=Waits)
-    leased: Place | None = None
-    """Its place, if it has a limit."""
-    claim: Claim | None = None
-    """The last that it was sent."""
 
 
 class Panel:
@@ -69,7 +62,6 @@ class Panel:
         self.silent: list[str] = []
         """As of the last roll call."""
         self._well_at = [now] * len(self.firms)
-        self._stuck = False
 
     def backdate(self, firm: str, heard_at: float) -> None:
         """A firm's silence may have begun before this roster was taken up."""
@@ -105,27 +97,10 @@ class Panel:
             link, firm, hello.server, max_entries=hello.max_entries, audits=hello.audits, carrier=carrier
         )
         self.engine.limit(link, open_tokens)
-        if open_tokens is not None:
-            self.seats[link].leased = place = firm, hello.server
-            self.engine.tenancy.leases[place] = None
 
     def unseat(self, link: int) -> None:
-        if place := self.seats.pop(link).leased:
-            del self.engine.tenancy.leases[place]
+        del self.seats[link]
         self.engine.detach(link)
-
-    def lease(self, link: int, lease: Lease) -> None:
-        if place := self.seats[link].leased:
-            self.engine.tenancy.hear(place, lease)
-            self.engine.limit(link, lease.share)
-
-    def claim(self) -> None:
-        """Tell the servers what has changed. Call it after sending a step's work, which they count too."""
-        for seat in [seat for seat in self.seats.values() if seat.leased]:
-            assert seat.leased
-            if (claim := self.engine.tenancy.claim(seat.leased, seat.lane, stuck=self._stuck)) != seat.claim:
-                seat.claim = claim
-                seat.line.write(encode(claim))
 
     def expect(self, caps: Mapping[ServerId, Cap]) -> None:
         """Count on those of these servers that hold the roster's models."""
@@ -167,7 +142,7 @@ class Panel:
         """The firms that could not answer now, and those of them that have been silent for long."""
         lags = self._lags(now, well_at or servers_well_at([self]))
         self.silent = silent = [firm for firm, lag in lags.items() if lag >= SILENCE_S]
-        self._stuck = max(lags.values()) >= _HUNG_S or not self.unseated().isdisjoint(silent)
+        self.engine.note_stuck(stuck=max(lags.values()) >= _HUNG_S or not self.unseated().isdisjoint(silent))
         if silent:
             self.engine.note_outage(now - max(lags.values()), now)
         absent = self.unseated().union(silent)

@@ -3,8 +3,9 @@
 Admission is decided once, from a user's debt, a session's list size and the firms' room, in that order. So
 room is neither kept nor made for a session that would then be held back.
 
-A turn ends for the sake of a waiter who then goes first. So bulk work ends only bulk work's turns, and a user
-who waits behind others because of what she holds ends her own.
+Each turn puts a session at the back of one line. Those that wait before it may then take its room, at this
+coordinator by its `order`, and at a server that others share by its ticket. So a turn ends only if that lets
+a waiter in, and shorter sessions use whatever room the waiter cannot.
 """
 
 import heapq
@@ -15,8 +16,8 @@ from collections.abc import Callable, Iterable, Iterator
 from enbanc.coordinator.placement.dispatch import Dispatch
 from enbanc.coordinator.placement.room import Room
 from enbanc.coordinator.placement.states import SEATED, WAITING, Entry, Event, State, States
-from enbanc.coordinator.placement.tenancy import Place, Tenancy
-from enbanc.wire.leases import DRAFTS
+from enbanc.forest.work import LAST_TURN
+from enbanc.wire.link import Load
 
 LONG_LIST = 1024
 """Sessions with a larger `k` take turns."""
@@ -24,8 +25,6 @@ LEAST_TURN = 256
 """Tokens that a session may write before it gives way to those that await room."""
 TURN_S, _TURN_PER_READ = 30.0, 2
 """However little it has grown, it may write only for so long, or for that multiple of its reading's time."""
-_NEXT_TURN_S = 2.0
-"""Turns run out this far apart, so that the servers can say whether one more is needed."""
 
 
 class Admission:
@@ -42,12 +41,27 @@ class Admission:
         self._over_share, self._most_entries = over_share, most_entries
         self.full_firm: int | None = None
         """The firm whose room the last admission ran out of."""
-        self._clearing: set[Place] = set()
-        """The servers without a lease at which ending turns would let the first waiter in."""
-        self._next_turn_at = dict.fromkeys((False, True), -math.inf)
-        """By whether it is for the sake of bulk work."""
-        self._outage_at = -math.inf
-        self.tenancy = Tenancy()
+        self.is_stuck = False
+        """Whether the roster has long lacked a firm. It then has only the room that no other wants."""
+        self.roomless: dict[int, tuple[int, tuple[int, ...]]] = {}
+        """By link: its firm, and the handles for which other coordinators' sessions leave it no room."""
+        self._first: Entry | None = None
+        """The first that did not fit."""
+        self._is_clearing = False
+        """Whether it will once some others have had a token. Nobody may pass it then."""
+        self._last_turn, self._outage_at = 0, -math.inf
+
+    def hear(self, link: int, firm: int, load: Load) -> None:
+        self._last_turn = max(self._last_turn, load.last_turn)
+        self.roomless.pop(link, None)
+        if load.roomless:
+            self.roomless[link] = firm, load.roomless
+
+    def kept_out(self) -> dict[str, int]:
+        """The running sessions that await a shared server's room, each with a firm where it does."""
+        firms = {handle: firm for firm, handles in self.roomless.values() for handle in handles}
+        handles = {x.arrival.terms.handle: x.session for x in self._seated()} if firms else {}
+        return {handles[handle]: firms[handle] for handle in handles.keys() & firms.keys()}
 
     def note_outage(self, began: float, now: float) -> None:
         """That time is no part of a reading, so it lengthens no turn."""
@@ -61,39 +75,35 @@ class Admission:
 
         They go in order of arrival, except that where room is limited the user who holds least goes first.
         Bulk work goes last.
-        Others may pass one that does not fit, but only borrow their room, so a long one cannot starve.
+        Others may pass one that does not fit, but yield to it, so a long one cannot starve.
         One that was interrupted is not new, so it goes on whatever its user owes.
         """
-        self.full_firm, self._clearing = None, set()
-        self.tenancy.want(0, 0, set())
+        self.full_firm = self._first = None
         if not self._states.waiting:
             return
-        room, queues, is_bulk = self._room(), self._queues(), False
-        held = _held(x for x in self._seated() if not x.out_of_time) if room.is_limited else Counter[int]()
+        room, queues = self._dispatch.room(), self._queues()
+        held = _held(self._seated()) if room.is_limited else Counter[int]()
         long_lists = any(_long_list(entry) for queue in queues.values() for entry in queue)
         entries = sum(map(_long_list, self._seated())) if long_lists else 0
         turns = sorted(_turn(queue[0], held) for queue in queues.values())
         too_long = math.inf
         while turns:
             queue = queues[user := heapq.heappop(turns)[-1]]
-            if queue[0].bulk and not is_bulk:
-                is_bulk = True
-                room.keep_to_bulk(self.tenancy.leases)
             if all(len(each.tokens) >= too_long and each.state is not State.QUEUED for each in queue):
                 continue  # None of hers can start, and all have been told why.
             if not queue[0].is_interrupted and self._over_share(user):
                 self._turn_away(queue, Event.OVER_SHARE, now)
             elif _long_list(queue[0]) and entries >= self._most_entries:
                 self._states.move(queue.popleft(), Event.LISTS_BUSY, now)
-            elif len(queue[0].tokens) < too_long and self._fits(queue[0], room):
+            elif len(queue[0].tokens) < too_long and room.full_firm(len(queue[0].tokens)) is None:
                 entries += _long_list(queue[0])
                 held[user] += len(queue[0].tokens) * room.is_limited
-                queue[0].borrows = self.full_firm is not None
-                if not queue[0].borrows:
-                    self.tenancy.served(bulk=queue[0].bulk)
+                self._begin_turn(queue[0], yields=self._first is not None)
                 yield queue.popleft(), room
             else:
-                too_long = min(too_long, len(queue[0].tokens))
+                if self._first is None:
+                    self._first, self.full_firm = queue[0], room.full_firm(len(queue[0].tokens))
+                too_long = 0 if self._is_clearing else min(too_long, len(queue[0].tokens))
                 longer = deque(each for each in queue if len(each.tokens) >= too_long)
                 queues[user] = queue = deque(each for each in queue if len(each.tokens) < too_long)
                 self._counters["space_waits"] += self._turn_away(longer, Event.NO_ROOM, now)
@@ -106,79 +116,57 @@ class Admission:
         First go those that have written most for what would have to be read again, and then the latest. So
         the earliest session that has yet to write is the last to be stopped.
         """
-        if not (self._dispatch.is_limited and (room := self._room()).overflows):
+        if not (self._dispatch.is_limited and (room := self._dispatch.room()).overflows):
             return []
-        seated = sorted(self._seated(), key=lambda x: (len(x.arrival.prefix) / len(x.tokens), -x.order))
+        seated = sorted(self._seated(), key=lambda x: (-_growth(x), -x.order))
         return [entry for entry in seated if entry.slot is not None and room.relieve(entry.slot)]
 
-    def turns_over(self, now: float) -> list[Entry]:
-        """The sessions that must give way because that lets a waiter in, of this lane or another.
+    def renew_turns(self, now: float) -> None:
+        """Send the sessions whose turns are over to the back."""
+        kept_out = self.kept_out()
+        for entry in self._seated() if self._dispatch.is_limited else ():
+            if entry.session in kept_out:  # Its turn has yet to begin.
+                entry.since, entry.wrote_at = now, math.inf
+            elif _is_over(entry, now):
+                entry.since, entry.wrote_at = now, math.inf
+                self._states.go_last(entry)
+                self._begin_turn(entry, yields=True)
 
-        Usually the prefix cache still has their texts when they return. None goes before it has written.
+    def new_tickets(self) -> Iterator[Entry]:
+        """The sessions whose tickets have changed. Bulk work goes after lawyers, and a stuck roster last."""
+        for entry in self._seated() if self._dispatch.is_limited else ():
+            if entry.ticket != (ticket := entry.turn + (LAST_TURN + 1) * (entry.bulk + 2 * self.is_stuck)):
+                entry.ticket = ticket
+                yield entry
+
+    def in_the_way(self) -> list[Entry]:
+        """The sessions that must give way because that lets in the first waiter, or one of their own user's.
+
+        Usually the prefix cache still has their texts when they return. None goes before it has written,
+        unless it is bulk work in a lawyer's way.
         """
-        if not self._dispatch.is_limited:
+        self._is_clearing = False
+        if self._first is None:
             return []
-        seated, tenancy = self._seated(), self.tenancy
-        tenancy.total, tenancy.lasting = sum(len(entry.tokens) + DRAFTS for entry in seated), {}
-        if not tenancy.is_pressed(bulk=(bulk := tenancy.for_bulk)):
-            return []
-        seated = self._rivals()
-        if now >= self._next_turn_at[bulk]:
-            for entry in self._called(seated, now):
-                entry.out_of_time, self._next_turn_at[bulk] = True, now + _NEXT_TURN_S
-        room, clearing = self._room(), self._clearing | tenancy.clearing
-        lasting = room.used_without(self._yielding())
-        tenancy.lasting = {at: int(lasting[at]) for at in tenancy.leases}
-        over = [x for x in seated if x.slot is not None and _must_yield(x) and clearing & room.homes(x.slot)]
-        if not all(len(entry.tokens) > len(entry.arrival.prefix) for entry in over):
-            return []
-        if any(entry.out_of_time for entry in over):  # or they would at once push out the rest
-            self._next_turn_at[bulk] = now + TURN_S
-        return over
+        seated, room, held = self._seated(), self._dispatch.room(), _held(self._seated())
+        holders = {x.user: x for x in reversed(self._states[State.AWAITING_ROOM].values()) if held[x.user]}
+        for waiter in self._first, *holders.values():
+            rivals = [x for x in seated if x.slot is not None and _yields_to(x, waiter)]
+            own = [x for x in rivals if x.user == waiter.user]
+            if waiter is not self._first or (_counts_against(waiter, held) and not own):
+                rivals = [x for x in rivals if x in own or (x.bulk > waiter.bulk and waiter is self._first)]
+            rivals.sort(key=lambda x: (x.bulk, x.user == waiter.user, _growth(x)))
+            slots = [x.slot for x in rivals if x.slot is not None]
+            if going := slots and set(room.in_the_way(len(waiter.tokens), slots)):
+                leaving = [x for x in seated if x.slot in going]
+                if all(_growth(x) > 1 or x.bulk > waiter.bulk for x in leaving):
+                    return leaving
+                self._is_clearing |= waiter is self._first
+        return []
 
-    def _called(self, rivals: list[Entry], now: float) -> list[Entry]:
-        """Of those that have had their time: all that keep their own user waiting, or else the longest."""
-        lasting = [entry for entry in rivals if not _must_yield(entry)]
-        held, waiters = _held(lasting), self._states[State.AWAITING_ROOM].values()
-        holders = {entry.user for entry in waiters if _counts_against(entry, held)}
-        own = [entry for entry in lasting if entry.user in holders]
-        if due := [entry for entry in own if _is_due(entry, now)]:
-            return due
-        if all(x.user in holders for x in waiters) and any(_is_due(x, now + TURN_S) for x in own):
-            return []  # Anybody else would only take the room again.
-        return heapq.nlargest(1, (x for x in lasting if _is_due(x, now)), key=lambda x: len(x.tokens))
-
-    def _rivals(self) -> list[Entry]:
-        """The sessions whose turns can end for those that await room."""
-        bulk = self.tenancy.for_bulk
-        return [entry for entry in self._seated() if entry.bulk or not bulk]
-
-    def _yielding(self) -> list[int]:
-        return [entry.slot for entry in self._rivals() if entry.slot is not None and _must_yield(entry)]
-
-    def _fits(self, entry: Entry, room: Room) -> bool:
-        """After the first that does not, `room` is what that one leaves for others to borrow."""
-        if (full_firm := room.full_firm(size := len(entry.tokens))) is None or self.full_firm is not None:
-            return full_firm is None
-        self.full_firm = full_firm
-        self._ask_for(size, room, bulk=entry.bulk)
-        freed = self._room().freed_by(self._yielding(), size)
-        self._clearing = room.named(freed) - self.tenancy.leases.keys()
-        room.borrow(self._clearing | self.tenancy.clearing)
-        if room.full_firm(size) is None:  # It passes another lane's waiter.
-            return True
-        room.keep_for(size)
-        return False
-
-    def _ask_for(self, size: int, room: Room, *, bulk: bool) -> None:
-        """Of every firm, since one that has room now may give it away while another is making it."""
-        queue = (*self._states[State.QUEUED].values(), *self._states[State.AWAITING_ROOM].values())
-        suitable = room.named(room.suitable(size))
-        queued = sum(len(entry.tokens) + DRAFTS for entry in queue)
-        self.tenancy.want(size + DRAFTS, queued, suitable, bulk=bulk)
-
-    def _room(self) -> Room:
-        return self._dispatch.room().under(self.tenancy.leases)
+    def _begin_turn(self, entry: Entry, *, yields: bool) -> None:
+        entry.turn = self._last_turn = min(self._last_turn + 1, LAST_TURN)
+        entry.began_with, entry.yields = len(entry.tokens), yields
 
     def _turn_away(self, queue: deque[Entry], event: Event, now: float) -> int:
         """Returns how many were not already waiting for that reason."""
@@ -190,21 +178,25 @@ class Admission:
     def _queues(self) -> dict[int, deque[Entry]]:
         queues: dict[int, deque[Entry]] = {}
         waiting = [entry for state in WAITING for entry in self._states[state].values()]
-        for entry in sorted(waiting, key=lambda entry: (not entry.is_interrupted, entry.order)):
+        for entry in sorted(waiting, key=lambda entry: (entry.bulk, not entry.is_interrupted, entry.order)):
             queues.setdefault(entry.user, deque()).append(entry)
         return queues
 
 
-def _must_yield(entry: Entry) -> bool:
-    """A turn is over once the session has doubled or is out of time. Either bounds what is read again."""
-    began_with = len(entry.arrival.prefix)
-    return entry.borrows or entry.out_of_time or len(entry.tokens) >= began_with + max(began_with, LEAST_TURN)
-
-
-def _is_due(entry: Entry, now: float) -> bool:
-    """Whether its time is up. However slow the firms are, reading takes at most a third of a turn."""
+def _is_over(entry: Entry, now: float) -> bool:
+    """A turn lasts until the text has doubled or its time is up. Either bounds what is read again."""
     turn_s = max(TURN_S, _TURN_PER_READ * (entry.wrote_at - entry.since))
-    return now >= entry.wrote_at + turn_s
+    doubled = entry.began_with + max(entry.began_with, LEAST_TURN)
+    return len(entry.tokens) >= doubled or now >= entry.wrote_at + turn_s
+
+
+def _yields_to(entry: Entry, waiter: Entry) -> bool:
+    return (entry.bulk, entry.yields and entry.order > waiter.order) > (waiter.bulk, False)
+
+
+def _growth(entry: Entry) -> float:
+    """Its size over what was read when it was seated."""
+    return len(entry.tokens) / len(entry.arrival.prefix)
 
 
 def _turn(entry: Entry, held: Counter[int]) -> tuple[bool, int, int, int]:

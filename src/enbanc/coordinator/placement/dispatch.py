@@ -24,9 +24,8 @@ from enbanc.coordinator.verify.servers import Server
 from enbanc.decoding.arrays import F32, F64, U8, Flags
 from enbanc.forest.scores import Head
 from enbanc.forest.trees import NONE
-from enbanc.forest.work import ABSENT, HOME, Tagged
+from enbanc.forest.work import ABSENT, DRAFTS, HOME, Tagged
 from enbanc.tuning import Tuning
-from enbanc.wire.leases import DRAFTS
 from enbanc.wire.link import Cover, Load
 
 _INSPECT_S = 0.2
@@ -44,6 +43,7 @@ class _Said:
     token_s: float = 0.0
     reading_s: float = 0.0
     others_crowd: float = 0.0
+    others_held: float = 0.0
     others_unread: float = 0.0
 
 
@@ -179,6 +179,7 @@ class Dispatch:
         ours = seating.slots["size"][seating.texts["role"][:, held.server.firm, held.column] == HOME]
         source.elsewhere = max(load.homes - len(ours), 0)
         tokens = max(load.held - int(ours.sum()) - DRAFTS * load.homes, 0)
+        said.others_held = tokens + DRAFTS * source.elsewhere
         said.others_crowd = crowd_of(source.elsewhere, tokens, self._tuning.long_text)
         said.leaving, said.reading_s = said.leaving or load.leaving, load.reading_s
         source.pair_s, source.diverted, held.working_at = load.pair_s, load.diverted, working_at
@@ -472,7 +473,14 @@ class Dispatch:
         server, said, shares = held.server, held.said, self._shares[held.server.firm]
         place = bool(shares) and server.server not in shares, shares.get(server.server, 0), held.budget
         state = held.health, server.answers > 0, *held.source.lag.done
-        load = said.leaving, said.token_s, said.reading_s, said.others_crowd, said.others_unread
+        load = (
+            said.leaving,
+            said.token_s,
+            said.reading_s,
+            said.others_crowd,
+            said.others_unread,
+            said.others_held,
+        )
         self.seating.servers[server.firm, held.column] = (
             True,
             server.server,

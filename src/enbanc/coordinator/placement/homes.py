@@ -58,7 +58,7 @@ class Homes:
         size, sessions = int(sizes[slot]), int(np.count_nonzero(sizes))
         loyalty = 0.0 if key is None else min(size / tuning.loyal_tokens, _MOST_LOYALTY)
         key = int(seating.slots[slot]["handle"]) if key is None else key
-        long = size >= tuning.long_among(sizes.sum(), sessions)
+        long = size >= tuning.long_text
         seating.sessions[slot], seating.tags[slot] = (key % 2**62 >> 32, long), tags
         held, allowed = self._holdings(slot), room.takers(size)
         most = held.max(axis=1, where=allowed, initial=0, keepdims=True)

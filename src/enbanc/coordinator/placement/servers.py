@@ -18,7 +18,7 @@ SERVER = np.dtype(
         ("caps", np.int64, 2),  # the most entries that it discloses: to a session, and to an audit
         ("outsider", np.bool_),  # it is not of our cell, and only finishes what it has
         ("share", np.float64),  # of our new sessions, against the firm's other servers
-        ("budget", np.float64),  # the tokens of open sessions that it can hold for us; infinite if unlimited
+        ("budget", np.float64),  # the tokens of open sessions that it can hold; infinite if unlimited
         ("health", np.int64),
         ("answered", np.bool_),  # on its present mirror. One that has only connected may be half dead
         ("done_serial", np.int64),  # the last batch after which it said that it had nothing left to do
@@ -26,9 +26,10 @@ SERVER = np.dtype(
         # The server says the rest itself.
         ("leaving", np.bool_),
         ("token_s", np.float64),  # its time for one more token, or 0 if that is not known
-        ("reading_s", np.float64),  # the reading of long texts that it has yet to do
+        ("reading_s", np.float64),  # the reading that it has yet to do
         ("others_crowd", np.float64),  # the other coordinators' sessions, as `crowd_of` counts them
         ("others_unread", np.float64),  # the tokens of their paused sessions that it has yet to read
+        ("others_held", np.float64),  # the room that their homes take
     ]
 )
 

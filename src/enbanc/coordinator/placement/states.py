@@ -103,14 +103,14 @@ class Entry:
     key: int = 0
     """With tags, what chooses its homes."""
     arrival: Arrival = field(init=False)
-    """What it was last queued with. So its prefix is the text that its turn began with."""
+    """What it was last queued with."""
     state: State = State.CLOSED
     slot: int | None = None
     order: int = 0
-    """Its place in the queue while it waits, and among the admissions while it runs."""
+    """Its place in line, from when it began to wait or began its present turn."""
     since: float = 0.0
     until: float = math.inf
-    """When it came to its state, moved on by any outage before its first token, and when that times out."""
+    """When its state or turn began, moved on by any outage before its first token, and when it times out."""
     wrote_at: float = math.inf
     """When it had the first token of its present turn."""
     has_waited: bool = False
@@ -126,10 +126,13 @@ class Entry:
     """Whether its plain `k` has proved to be above a firm's cap."""
     seatings: int = 0
     """How often it has been given a slot."""
-    borrows: bool = False
-    """Whether it passed a session that awaits room, and so has no turn of its own."""
-    out_of_time: bool = False
-    """Whether its turn has run out."""
+    began_with: int = 0
+    """The size of its text when its present turn began."""
+    yields: bool = False
+    """Whether it has passed a waiter or has had a turn, so that those before it may take its room."""
+    turn: int = 0
+    ticket: int = 0
+    """The number of its present turn, and the ticket that its servers were last told."""
 
     @property
     def is_interrupted(self) -> bool:
@@ -177,13 +180,16 @@ class States:
         self._enter(entry, state, now)
         return True
 
+    def go_last(self, entry: Entry) -> None:
+        entry.order = next(self._orders)
+
     def _enter(self, entry: Entry, state: State, now: float) -> None:
         if entry.state is State.HELD_BACK:  # A wait that she brought on herself makes nothing urgent.
             entry.started = now
         if (state in WAITING) != (entry.state in WAITING):
             entry.order = next(self._orders)
         entry.state, entry.until = state, now + LASTS_S.get(state, math.inf)
-        entry.since, entry.wrote_at, entry.out_of_time = now, math.inf, False
+        entry.since, entry.wrote_at = now, math.inf
         if state is State.CLOSED:
             del self.entries[entry.session]
         else:

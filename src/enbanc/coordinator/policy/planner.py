@@ -155,8 +155,7 @@ class Planner(Policy):
 
     def _progress(self, live: I64, now: float) -> Progress:
         sessions, voices = self._sessions[live], self.setting.fairness.standing["voice"][live]
-        prompts = self.setting.trees.plans["prompt"][live]
-        long = prompts >= self.setting.tuning.long_among(prompts.sum(), len(live))
+        long = self.setting.trees.plans["prompt"][live] >= self.setting.tuning.long_text
         if (unread := long & (sessions["written"] == 0) & (sessions["started"] < now - _MADE_UP_S)).any():
             self._sessions["started"][live[unread]], voices[unread] = now - _MADE_UP_S, _LEAST_VOICE
         ages, waits = np.maximum(now - sessions["started"], 0), now - sessions["moved_at"]

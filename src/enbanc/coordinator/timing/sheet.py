@@ -16,7 +16,6 @@ from enbanc.forest.trees import NONE
 _READING = int(Cause.READING)
 _UNSEATED = {
     State.HELD_BACK: Cause.SHARE,
-    State.AWAITING_ROOM: Cause.ROOM,
     State.AWAITING_STORE: Cause.STORE,
 }
 
@@ -98,11 +97,14 @@ class Sheet:
         """For each session: its row, its column unless a firm holds it up, and its slot if one may."""
         entries, unsaved, blamed = self._engine.states.entries, moment.unsaved, moment.blamed
         writing, found = int(moment.rounds), list[int]()
+        roomless = self._engine.lacking_room()
         for session, row in self.rows.items():
             if (entry := entries.get(session)) is None or session in unsaved:
                 found += row, Cause.STORE, NONE
             elif session in blamed:
                 found += row, CAUSES + self._firms.index(blamed[session][0]), NONE
+            elif session in roomless:
+                found += row, Cause.ROOM, NONE
             elif entry.slot is None:
                 found += row, _UNSEATED.get(entry.state, Cause.QUEUE), NONE
             else:

@@ -108,7 +108,7 @@ def mirror_of(model: Model, server: int, sessions: int, tokens: int) -> Mirror:
         terms = Terms(slot + 1, tokens + 1, 1, 0, 0, 0, 0, 0)
         mirror.forest.open(slot, slot, terms, np.arange(tokens) + slot)
     mirror.books = np.array([books.BLANK] * sessions, books.BOOK)
-    mirror.mine, mirror.waits = np.zeros(sessions, np.bool_), np.zeros(sessions, np.bool_)
+    mirror.mine, mirror.waits, mirror.evicted = np.zeros((3, sessions), np.bool_)
     mirror.sources = np.full(sessions, 0 if server else NO_SOURCE, np.uint8)
     return mirror
 

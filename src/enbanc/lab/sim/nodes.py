@@ -340,7 +340,7 @@ class Server:
         """Add a pass to the totals. Returns how long it lasts, and how many `Pacer` would charge."""
         firm, probe = self._firm, self._due
         passes = int(work.tokens > 0)
-        if work.scored:
+        if work.scored or (work.reads and work.carries_probe):
             self._due = FULL if work.afterwards else SHORT
         elif work.read or work.chores or work.afterwards or probe:
             probe, self._due = FULL if work.afterwards or probe is FULL else SHORT, None

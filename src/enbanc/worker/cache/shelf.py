@@ -5,10 +5,12 @@ two texts agree, and then one of its own. A segment is always cut to the longest
 so a shared start is held once, and dropping an entry drops exactly the tokens that no other has.
 """
 
+import operator
 from collections import Counter
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import takewhile
 from typing import NamedTuple
 
 from enbanc.config import DEFAULT_CACHE_MIB, DEFAULT_CACHE_TOKENS
@@ -24,6 +26,11 @@ _MOST_SESSIONS = 4096
 _EXPENDABLE_SHARE = 1 / 8
 """Expendable sessions go first until they hold only this share of each bound, so a bulk job can still reuse
 its own text when the shelf is full of old sessions."""
+_SPARE_AGEING = 8
+"""A spare text ages so many times as fast. So a firm that is short of room keeps each text once, and one that
+is not can still lose a server without reading anything again."""
+_RECENT_S = 30.0
+"""Most further questions about a contract come within this time."""
 
 
 class Bounds(NamedTuple):
@@ -71,6 +78,8 @@ class Entry:
     used_at: float = 0.0
     expendable: bool = False
     """Its user was over her share of the cache."""
+    spare: bool = False
+    """Another server was its home, or an open session has all but its end and will be kept in its turn."""
     chain: list[_Segment] = field(default_factory=list)
 
     def start(self, length: int) -> list[tuple[_Segment, int]]:
@@ -85,8 +94,10 @@ class Entry:
 
 class Shelf:
     def __init__(self, bounds: Bounds, chores: list[Chore]) -> None:
-        self.tokens = 0
-        self._bytes = 0
+        self.tokens = self._bytes = 0
+        self.recent = 0
+        """The tokens of the sessions that are likely to be reused soon, as of the last `expire`."""
+        self._now = 0.0
         self._bounds = self._whole = bounds
         self._chores = chores
         self._indexes: dict[tuple[Model, int | None], Prefixes[Entry]] = {}
@@ -95,7 +106,8 @@ class Shelf:
         self._sessions: dict[int, Entry] = {}
         """By handle, the least recently used first."""
         self._expendable: dict[int, Entry] = {}
-        """Those of them that are expendable, in the same order."""
+        self._by_spare: tuple[dict[int, Entry], dict[int, Entry]] = {}, {}
+        """Those of them that are expendable, that are not spare, and that are spare, in the same order."""
         self._expendable_tokens = self._expendable_bytes = 0
         """A shared start counts for each of them, since any may be the last to hold it."""
 
@@ -123,6 +135,9 @@ class Shelf:
         """Give the cache of `handle` the entry's first `length` tokens."""
         if entry.tags:
             entry.used_at, self._sessions[entry.handle] = now, self._sessions.pop(entry.handle)
+            del self._by_spare[entry.spare][entry.handle]
+            entry.spare |= 8 * length >= 7 * len(entry.tokens)
+            self._by_spare[entry.spare][entry.handle] = entry
         if entry.expendable:
             self._expendable[entry.handle] = self._expendable.pop(entry.handle)
         self._chores.append(
@@ -143,7 +158,7 @@ class Shelf:
         self._recount_published(model)
         if entry.tags:
             self.erase(entry.handle)
-            self._sessions[entry.handle] = entry
+            self._sessions[entry.handle] = self._by_spare[entry.spare][entry.handle] = entry
         if entry.expendable:
             self._expendable[entry.handle] = entry
             self._count_expendable(model, len(tokens))
@@ -181,6 +196,23 @@ class Shelf:
     def expire(self, now: float) -> None:
         while (idlest := next(iter(self._sessions.values()), None)) and now - idlest.used_at >= IDLE_S:
             self.drop(idlest)
+        recent = takewhile(lambda x: now - x.used_at < _RECENT_S, reversed(self._by_spare[False].values()))
+        self._now, self.recent = now, sum(len(entry.tokens) for entry in recent if not entry.expendable)
+
+    def adds_up(self) -> bool:
+        entries = {entry for index in self._indexes.values() for entry in index}
+        segments = {segment: entry.model for entry in entries for segment in entry.chain}
+        return (
+            all(sum(segment.used[x] for segment in x.chain) == len(x.tokens) for x in entries)
+            and all(segment.size == max(segment.used.values()) for segment in segments)
+            and self.tokens == sum(segment.size for segment in segments)
+            and self._bytes == sum(segment.size * model.state_bytes for segment, model in segments.items())
+        )
+
+    def leaves(self, parked: Bounds) -> bool:
+        """Whether that much of the room is free, or taken by nothing that could give way."""
+        used = self.tokens + parked.tokens, self._bytes + parked.state_bytes
+        return not self._sessions or all(map(operator.le, used, self._whole))
 
     def drop(self, entry: Entry) -> None:
         for tag in entry.tags or [None]:
@@ -189,7 +221,7 @@ class Shelf:
                 del self._indexes[entry.model, tag]
         self._recount_published(entry.model)
         if entry.tags:
-            del self._sessions[entry.handle]
+            del self._sessions[entry.handle], self._by_spare[entry.spare][entry.handle]
         if entry.expendable:
             del self._expendable[entry.handle]
             self._count_expendable(entry.model, -len(entry.tokens))
@@ -219,8 +251,12 @@ class Shelf:
 
     def _next_to_go(self) -> Entry:
         held = self._expendable_tokens, self._expendable_bytes, len(self._expendable)
-        queue = self._expendable if self._exceeds(_EXPENDABLE_SHARE, *held) else self._sessions
-        return next(iter(queue.values()))
+        if self._exceeds(_EXPENDABLE_SHARE, *held):
+            return next(iter(self._expendable.values()))
+        idlest = (next(iter(entries.values())) for entries in self._by_spare if entries)
+        return max(
+            idlest, key=lambda x: ((self._now - x.used_at) * (_SPARE_AGEING if x.spare else 1), x.spare)
+        )
 
     def _exceeds(self, share: float, tokens: int, state_bytes: int, sessions: int) -> bool:
         return (

@@ -16,6 +16,7 @@ class Tags:
         self._erased_at: dict[int, float] = {}
         self._handles: defaultdict[int, set[int]] = defaultdict(set)
         self.expendable: set[int] = set()
+        self.tickets: dict[int, int] = {}
 
     def of(self, handle: int) -> frozenset[int]:
         return self._tags.get(handle, frozenset())
@@ -44,6 +45,7 @@ class Tags:
     def expire(self, now: float, open_handles: set[int]) -> None:
         for handle in self._tags.keys() - open_handles:
             self._remove(handle)
+        self.tickets = {handle: self.tickets[handle] for handle in self.tickets.keys() & open_handles}
         self._erased_at |= dict.fromkeys(self._erased_at.keys() & open_handles, now)
         self._erased_at = {handle: at for handle, at in self._erased_at.items() if now - at < _ERASED_S}
 

@@ -55,7 +55,14 @@ def _want(wants: Records, twins: I64, count: int, twin: int, handle: int, slot: 
 
 @kernel
 def choose(
-    slots: Records, books: Records, sources: U8, mine: Flags, usable: int, now: float, patience_s: float
+    slots: Records,
+    books: Records,
+    sources: U8,
+    mine: Flags,
+    evicted: Flags,
+    usable: int,
+    now: float,
+    patience_s: float,
 ) -> tuple[Flags, int, Records, I64]:
     """Which slots wait for their states, and are not read. `usable` has a bit for each twin that may send.
 
@@ -69,7 +76,7 @@ def choose(
         book, source, unread = books[index], int(sources[index]), slot["size"] - 1 - slot["read"]
         borrows = source >= 63 and book["asker"] != NONE and book["lendable"] - slot["read"] > SLIGHT
         source = book["asker"] if borrows else source
-        offered = source < 63 and usable >> source & 1 == 1
+        offered = source < 63 and usable >> source & 1 == 1 and not evicted[index]
         lacks = offered and unread > SLIGHT
         due = lacks and (borrows or not slot["opened"])  # A prompt may still be in the twin's queue.
         if not due or np.isnan(book["level_at"]):
@@ -204,7 +211,7 @@ def accept(
 def warm(slots: Records, tokens: I32) -> None:
     """Load the kernels, with a forest's columns."""
     books, sources = np.array([BLANK] * len(slots), BOOK), np.frombuffer(bytes(len(slots)), np.uint8)
-    wants = choose(slots, books, sources, np.zeros(len(slots), np.bool_), 1, 0.0, 1.0)[2]
+    wants = choose(slots, books, sources, none := np.zeros(len(slots), np.bool_), none, 1, 0.0, 1.0)[2]
     subscribe(slots, books, wants, 0, 0)
     runs, stretches, _ = due_runs(slots, books, tokens, np.ones(1, np.int64), 1)
     is_due(slots, books, 1)

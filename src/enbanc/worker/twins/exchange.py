@@ -168,7 +168,7 @@ class Exchange:
             mirror.rests &= not review
             if mirror.rests or not (usable or mirror.waits.any()) or not mirror.model.state_bytes:
                 continue
-            columns = mirror.forest.slots, mirror.books, mirror.sources, mirror.mine
+            columns = mirror.forest.slots, mirror.books, mirror.sources, mirror.mine, mirror.evicted
             mirror.waits, mirror.behind, wants, twins = books.choose(*columns, usable, now, patience_s)
             for number in set(twins.tolist()):
                 self._ask(number, mirror.model.fingerprint, feed, wants[twins == number])
