@@ -5,10 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from enbanc.config import WorkerConfig
+from enbanc.constraints.automaton import ACCEPTS, Edge, State, pack
+from enbanc.constraints.guide import Speller, digest_of
 from enbanc.decoding.blend import RENORMALIZE, UNIFORM
 from enbanc.decoding.codes import UNIT
 from enbanc.forest import scores
-from enbanc.forest.work import LEVELS, MAX_NAMED, FollowUp, Open, Terms, Work
+from enbanc.forest.work import LEVELS, MAX_NAMED, FollowUp, Guidance, Open, Terms, Work
 from enbanc.worker.scorer import Scorer
 from tests.engine.test_exact import SHAPES, Hostile
 
@@ -17,11 +19,11 @@ CAP = WorkerConfig(firm="", identity="", models=[], coordinators=[]).max_entries
 GREEDY = Terms(handle=1, room=10, k=SIZE, top_p=UNIT, key=5, heat=UNIT, reach=1 << 30, audit=0)
 
 
-def ask(scorer, terms, follow_ups=(), model=None):
+def ask(scorer, terms, follow_ups=(), model=None, guides=()):
     """Connect anew, and return the answer for one position."""
     scorer.attach(0, model or Hostile(0, "tied", SIZE))
     opening = Open.of(0, 0, terms, np.array([1, 7]))
-    scorer.receive(0, Work(0, 1, 1, 1, [opening], follow_ups=list(follow_ups)).encode())
+    scorer.receive(0, Work(0, 1, 1, 1, [opening], follow_ups=list(follow_ups), guides=list(guides)).encode())
     (answer,) = scorer.next_pass().run()
     scorer.detach(0)
     return scores.decode(answer.payload)[1]
@@ -106,3 +108,21 @@ def test_a_session_with_another_seed_has_a_reserve_of_its_own():
     for key, named in (5, [10, 11]), (6, [12, 13]):
         answer = ask(scorer, replace(GREEDY, key=key), [FollowUp(0, 2, named)])
         assert set(named) <= set(answer.lists.entries >> 16)
+
+
+def test_under_a_constraint_the_lower_cap_holds_and_another_constraint_has_its_own_reserve():
+    scorer, model = Scorer(max_entries=CAP, audits=True, guided_entries=16), Hostile(0, "tied", SIZE)
+    vocabulary, model.pieces = model.vocabulary, [b"%d" % token for token in range(SIZE)]
+    for last, start in (b"9", 2), (b"8", 1000):
+        packed = pack([State([Edge(ord("0"), ord(last), 0)], ACCEPTS)])
+        digest = digest_of(packed, Speller(model.pieces, vocabulary.ends, vocabulary.banned))
+        terms, guides, disclosed = (
+            replace(GREEDY, prompt=2, guide=digest),
+            [Guidance(packed, vocabulary.ends)],
+            set(),
+        )
+        for first in range(start, start + 5 * MAX_NAMED, MAX_NAMED):
+            question = FollowUp(0, 2, list(range(first, first + MAX_NAMED)))
+            disclosed.update(ask(scorer, terms, [question], model, guides).lists.entries >> 16)
+        assert len(disclosed) == 16
+        assert len(disclosed & set(range(start, start + MAX_NAMED))) >= 4
