@@ -62,7 +62,8 @@ def test_old_masked_sessions_and_matters_open_whole(tmp_path: Path) -> None:
         for view in (twin, other):
             now = finished(view["id"])
             assert {name: now[name] for name in view} == view | {
-                "masking": view["masking"] | {"unmatched": [], "rule": 1, "possible_verbs": []}
+                "masking": view["masking"]
+                | {"unmatched": [], "rule": 1, "possible_verbs": [], "literals": []}
             }
         assert finished(running)["text"] == twin["text"]
         later = "The Cook has $900 for quillon's herons"
