@@ -70,6 +70,10 @@ A request is refused by that wait, or else by how long those ahead have already 
 It reads a page of 1,000 open sessions in turn, and the newest, twice a second while nobody waits. So with 3,000 an end shows up to 1.5 s late, which overstates the crowd by about 4% (estimated).
 Counts from the coordinators' statuses would have cost nothing, but they miss a dead coordinator's sessions, and other gateways' starts.
 
+**A slow store.** In [a run at full size](full-size.md) with a starved primary, 2,524 sessions queued beside free seats. Its records do not say why, but reading the code gave three causes, all from counting by reviews and not by time.
+A sweep of the pages took many seconds, so ended sessions kept their seats. A review started at most 64. And a long gap's reading counted as if it had all just begun. A late review now reads more pages and starts more, and that reading is spread over the gap.
+`test_reviews_that_a_slow_store_spaces_out_leave_no_seat_empty` failed without the last two together. It has reviews 4 s apart. At 8 s, with a quarter of the time spent reading, the queue still did not drain. The run was not repeated.
+
 ## Figures
 
 Each is one run. Simulated ones have three firms. *Before* is the old gate and *after* the new one, on the same engine but with the factors not yet final. *Final* also has servers that say what they hold, and one budget for a pass.
@@ -121,7 +125,7 @@ A session that has lost its slot to a fault now goes on whatever she owes. `test
 
 ## Size
 
-`gateway/queue/` has 854 lines and 31 constants, and the coordinator's meter 140 lines and 10. That misses the aim of well under half. The trials, the forecast and the overtaking had 486 lines, where the seats, the pace and the meter have 278. The rest is the order of turns, floods, bulk work's share and the copy of the store, which were kept.
+`gateway/queue/` has 863 lines and 32 constants, and the coordinator's meter 140 lines and 10. That misses the aim of well under half. The trials, the forecast and the overtaking had 486 lines, where the seats, the pace and the meter have 278. The rest is the order of turns, floods, bulk work's share and the copy of the store, which were kept.
 
 ## Changed tests
 

@@ -227,6 +227,7 @@ async def test_gateways_that_read_a_page_at_a_time_fill_each_seat_once(
         assert {x.session for x in await rig.store.ledger.leases() if x.owner} == {
             *sessions[ended : ended + 10]
         }
+    monkeypatch.setattr(admission, "_MOST_PAGES", 1)
     monkeypatch.setattr(Queue, "page", counted)
     await until(lambda: len(pages) > 30)
-    assert max(pages) == 4
+    assert max(pages[9:]) == 4

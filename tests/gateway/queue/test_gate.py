@@ -321,3 +321,15 @@ def test_bulk_work_with_long_prompts_reads_only_for_its_share_of_the_time_beside
         model.submit("bulk", prompt=16_000, length=30, tier=Tier.BULK)
     model.run(300)
     assert 0.02 < model.read * model.token_s / 300 < 0.04
+
+
+def test_reviews_that_a_slow_store_spaces_out_leave_no_seat_empty() -> None:
+    model = Model(idle_s=0.04, session_s=1e-6, token_s=3.6e-6)  # It reads as much as under `peak`.
+    model.run(30, 100, here=False)
+    model.step_s, limit = 4, model.gate._config
+    model.gate._config = replace(limit, max_sessions=1)
+    model.run(8, 100, here=False)
+    model.gate._config = limit
+    assert model.gate.waiting > 500
+    model.run(32, 100, here=False)
+    assert not model.gate.waiting

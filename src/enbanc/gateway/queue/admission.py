@@ -34,6 +34,8 @@ _RESTS = 20
 """A review is followed by at least this multiple of the time for which it held the event loop."""
 _PAGE, _NEWEST = 1000, 2000
 """A review reads a page of the open sessions in turn, and the newest. So its cost has a bound."""
+_MOST_PAGES = 8
+"""One that comes late reads so many at once, or a slow store would leave ended sessions in their seats."""
 _LONG_QUEUE = 100
 _FIRST_REVIEW_S = 2.0
 _SPREAD_S = 5
@@ -58,6 +60,7 @@ class Admission:
         self._running: dict[int, Open] = {}
         """By number. Like the gate's `waiters` it is a copy, in which an end may show a few reviews late."""
         self._swept = self._swept_running = self._last = 0
+        self._read_at = time.monotonic()
         self.failure: StoreError | None = None
         """Why nothing can leave the queue, if that will not pass by itself."""
         self._reviewed, self._hurry = asyncio.Event(), asyncio.Event()
@@ -168,16 +171,17 @@ class Admission:
 
     async def _read(self) -> list[Open]:
         """Behind a long queue, the running sessions have a turn of their own, so that ends show soon."""
-        is_first = not self._last
-        seen = await self._renew(self._swept, _PAGE)
-        self._swept = seen[-1].number if len(seen) == _PAGE else 0
+        is_first, before, self._read_at = not self._last, self._read_at, time.monotonic()
+        size = _PAGE * min(max(int((self._read_at - before) / _CALM_S), 1), _MOST_PAGES)
+        seen = await self._renew(self._swept, size)
+        self._swept = seen[-1].number if len(seen) == size else 0
         if self._swept:
             seen += await self._renew(self._last, _NEWEST)
         if is_first and self._swept:
             seen += await self._renew(0, self._config.max_sessions, running=True)
         elif len(self.gate.waiters.sessions) >= _PAGE:
-            page = await self._renew(self._swept_running, _PAGE, running=True)
-            self._swept_running, seen = page[-1].number if len(page) == _PAGE else 0, seen + page
+            page = await self._renew(self._swept_running, size, running=True)
+            self._swept_running, seen = page[-1].number if len(page) == size else 0, seen + page
         return seen
 
     async def _renew(self, after: int, limit: int, *, running: bool = False) -> list[Open]:

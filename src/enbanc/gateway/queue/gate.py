@@ -23,8 +23,8 @@ from enbanc.store.tables.queue import Open, Tier
 from enbanc.tuning import Tuning
 from enbanc.wire.costs import Costs
 
-_MOST_STARTS, _BLIND_STARTS = 64, 8
-"""In one review, since opening a session holds up its coordinator's others; and while no costs are known."""
+_STARTS_A_SECOND, _BLIND_STARTS_A_SECOND = 640, 80
+"""Opening a session holds up its coordinator's others. The second holds while no costs are known."""
 _QUIET_S = 3.0
 """How long the lawyers must have been gone before bulk work spreads. Stopping it again has a cost."""
 _ARRIVALS = 192
@@ -195,7 +195,7 @@ class Gate:
         if stop := self._make_way():
             stopped, self._bulk_unread_s = {x.id for x in stop}, {}
             self._count([x for x in sessions if x.id not in stopped], 0)
-        start = self._call(self.lawyers, choose) + self._call(self.bulk, choose)
+        start = self._call(self.lawyers, choose, passed_s) + self._call(self.bulk, choose, passed_s)
         return Moves(start, stop)
 
     def _count(self, sessions: Sequence[Open], passed_s: float) -> None:
@@ -210,9 +210,11 @@ class Gate:
                 band.cells[number] = Cell(
                     known[len(known) // 2] if known else then.costs, then.read_s * fading
                 )
+        # Those that are new to us began at any time since the last review, and have faded accordingly.
+        weight = (1 - fading) * READING_S / passed_s if 0 < passed_s < math.inf else 1
         for session in sessions:
             if session.roster in served:
-                self._add(session, rests=session.id in news.resting)
+                self._add(session, weight, rests=session.id in news.resting)
             elif session.owner and not served:  # Nobody could use its seat, and our news may be late.
                 self._add(session, rests=True)
             else:
@@ -225,7 +227,7 @@ class Gate:
         debt_s = self._bulk_debt_s + sum(was_unread_s[name] for name in done if name not in news.cramped)
         self._bulk_debt_s = 0 if self._is_quiet else max(debt_s - self._tuning.bulk_share * passed_s, 0)
 
-    def _add(self, session: Open, *, rests: bool = False) -> None:
+    def _add(self, session: Open, weight: float = 1, *, rests: bool = False) -> None:
         band, cramped = self._band(session), session.id in self._news.cramped
         if session.owner is None:
             band.newcomers[session.user] += 1
@@ -239,7 +241,7 @@ class Gate:
         if not cramped and session.id not in self._charged:
             self._charged.add(session.id)
             is_crowd = band is self.lawyers and self._now <= self._idle_at + _CROWD_S
-            cell.charge(session, READING_S / _CROWD_S if is_crowd else 1)
+            cell.charge(session, weight * (READING_S / _CROWD_S if is_crowd else 1))
         if band is self.bulk and not (cramped or session.count):
             self._bulk_unread_s[session.id] = session.unread * cell.costs.read_s / len(band.cells)
 
@@ -315,17 +317,20 @@ class Gate:
             and cell.carries(session.owner, carried, self._kept_s(cell, ease))
         )
 
-    def _call(self, band: Band, choose: Callable[[Open], str | None]) -> list[Open]:
+    def _call(self, band: Band, choose: Callable[[Open], str | None], passed_s: float) -> list[Open]:
         """In the line's order. Only those that need less, or another cell, pass one that does not fit."""
         line, start, at = band.line, list[Open](), -1
         is_blind = self._config.speed_floor and not any(x.costs.session_s for x in band.cells.values())
         unread = np.maximum(line.unread, (FEW_TOKENS + 1) * (line.user_turns >= _MOST_PASSING))
         able = ~line.of_users(user for user, count in band.resting.items() if count >= MOST_PARKED)
-        for _ in range(4 * _MOST_STARTS):
+        allowed = round(
+            (_BLIND_STARTS_A_SECOND if is_blind else _STARTS_A_SECOND) * np.clip(passed_s, 0.1, 4)
+        )
+        for _ in range(4 * allowed):
             most = max(self._most_unread(band, cell) for cell in band.cells.values())
             if not (rest := able[at + 1 :] & (unread[at + 1 :] <= most)).any():
                 break
-            if len(start) == (_BLIND_STARTS if is_blind else _MOST_STARTS):
+            if len(start) == allowed:
                 band.is_behind = True
                 break
             waiter = self.waiters.sessions[int(line.numbers[at := at + 1 + int(rest.argmax())])]
