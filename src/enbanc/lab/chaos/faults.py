@@ -94,6 +94,13 @@ async def power(site: Site, _: str) -> AsyncIterator[None]:
     site.power_on()
 
 
+@contextlib.asynccontextmanager
+async def together(site: Site, nodes: str, way: Way) -> AsyncIterator[None]:
+    async with contextlib.AsyncExitStack() as stack:
+        await asyncio.gather(*(stack.enter_async_context(way(site, node)) for node in nodes.split()))
+        yield
+
+
 @dataclass(frozen=True)
 class Fault:
     role: str
@@ -111,7 +118,13 @@ class Fault:
 
     @property
     def words(self) -> tuple[str, ...]:
+        if self.needs_cells:  # They change the site, so only their own words name them.
+            return self.name, "cells"
         return self.name, "half" if self.half else self.role, self.way
+
+    @property
+    def needs_cells(self) -> bool:
+        return self.role.startswith("cell")
 
     @property
     def needs_shims(self) -> bool:
@@ -123,7 +136,7 @@ class Fault:
 
     def fits(self, store: str) -> bool:
         """Under SQLite the gateways, the coordinators and the one disk are all on one machine."""
-        if self.role in ("primary", "standby"):
+        if self.role in ("primary", "standby") or self.needs_cells:
             return store == "postgres"
         if self.role == "sqlite" or (self.role in ("coordinator", "gateway") and "cut" in self.way):
             return (store == "sqlite") == (self.role == "sqlite")
@@ -156,6 +169,11 @@ FAULTS = [
     ),
     Fault("firm", "away", away, 3.0, outage=True),
     Fault("all", "power", power, None, outage=True),
+    *(
+        Fault(role, way, partial(together, way=_LOSSES[way]), 5.0)
+        for role in ("cell", "cell-coordinators", "cell-servers")
+        for way in ("kill", "cut")
+    ),
     _half("primary", "cut-from-clients", partial(halfway.cut_from, roles=("coordinator", "gateway")), 8.0),
     _half("gateway", "cut-from-store", partial(halfway.cut_from, roles=("store",)), 3.0),
     _half("primary", "power-slow-heir", partial(halfway.power_beside_slow_standby, iops=100), 8.0),
@@ -167,9 +185,9 @@ FAULTS = [
 
 
 def schedule(words: list[str], store: str, choose: random.Random) -> list[Fault]:
-    """The faults that a word names, by whole name, role or way, in a seeded order. No word means all."""
+    """The faults that the words name, whole or by role or way, in a seeded order. No word: all of one cell."""
     possible = [fault for fault in FAULTS if fault.fits(store)]
-    chosen = [] if words else possible
+    chosen = [] if words else [fault for fault in possible if not fault.needs_cells]
     for word in words:
         if not (named := [fault for fault in possible if word in fault.words]):
             known = ", ".join(fault.name for fault in possible)

@@ -21,7 +21,7 @@ from enbanc.lab.chaos.site import Site
 from enbanc.lab.conditions import Conditions
 from enbanc.lab.home import Home
 from enbanc.lab.manifest import read_manifest
-from enbanc.lab.topology import StoreKind
+from enbanc.lab.topology import StoreKind, of_role
 from enbanc.models.standins import held_out_documents
 
 
@@ -44,11 +44,11 @@ async def inject(directory: Path, plan: Plan, say: Callable[[str], None]) -> Rec
     """Start a cluster in `directory`, and put it through the plan's faults."""
     choose = random.Random(plan.seed)
     faults = schedule(plan.faults, plan.store, choose)
-    shims = any(fault.needs_shims for fault in faults)
+    shims, cells = any(x.needs_shims for x in faults), any(x.needs_cells for x in faults)
     if not can_lose_writes():
         say("Without root and loop devices, a loss of power keeps unflushed writes and does not test fsync.")
     episodes: list[Episode] = []
-    with Site(directory, plan.conditions, plan.store, spares=plan.spares, shims=shims) as site:
+    with Site(directory, plan.conditions, plan.store, spares=plan.spares, shims=shims, cells=cells) as site:
         await site.started()
         async with _load(directory, plan.seed, plan.sessions) as clients:
             going = await clients.progress()
@@ -90,7 +90,7 @@ async def _suffer(site: Site, fault: Fault, target: str, plan: Plan) -> Episode:
         start=start,
         end=end,
         outage=fault.outage,
-        silenced=[target] if fault.role == "server" and fault.silences else [],
+        silenced=of_role("worker", target.split()) if fault.silences else [],
         away=[target] if fault.role == "firm" else [],
         goal_s=fault.goal_s,
         diagnosis=diagnosis,

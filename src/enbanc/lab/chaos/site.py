@@ -10,7 +10,10 @@ from subprocess import PIPE, STDOUT
 from typing import Self
 
 import aiohttp
+import msgspec
 
+from enbanc.coordinator.cells.revision import SERVERS
+from enbanc.domain.health import Report
 from enbanc.lab import processes
 from enbanc.lab.bench.client import bearer, connect
 from enbanc.lab.chaos.clients import PATIENCE_S, now
@@ -31,18 +34,27 @@ EXPOSED_FIRMS = 2
 _SERVING = re.compile(r"^enbanc_server_up\{.*\} 1", re.MULTILINE)
 
 
+def _cells(report: Report) -> list[list[str]]:
+    """Each one's nodes."""
+    servers = [(f"{firm.name}/{x.number}", x.cells) for firm in report.firms for x in firm.servers]
+    nodes = [*((each.name, [each.cell]) for each in report.coordinators), *servers]
+    return [[name for name, cells in nodes if cell.number in cells] for cell in report.cells]
+
+
 class Site:
-    """Two gateways, two coordinators, the firms' servers and the store."""
+    """Two gateways, two coordinators, the firms' servers and the store. With `cells`, enough for two cells."""
 
     def __init__(
-        self, directory: Path, conditions: Conditions, store: StoreKind, *, spares: bool, shims: bool
+        self, directory: Path, conditions: Conditions, store: StoreKind, *, spares: bool, shims: bool, cells: bool = False
     ) -> None:
         self._home = Home(directory)
         self._conditions = conditions
         self._shims = shims
         firms = [firm_name(firm) for firm in range(len(conditions.firms))]
         self._firms = firms[:EXPOSED_FIRMS]
-        self._nodes = node_names(conditions.servers(1), coordinators=2, gateways=2, store=store)
+        servers = [2 * SERVERS] * len(firms) if cells else conditions.servers(1)
+        self._nodes = node_names(servers, coordinators=4 if cells else 2, gateways=2, store=store)
+        self._cells = cells
         seconds = [f"{firm}/1" for firm in (firms if spares else self._firms)]
         self._nodes += [server for server in seconds if server not in self._nodes]
         self._stores = of_role("store", self._nodes)
@@ -90,6 +102,10 @@ class Site:
                     raise ChaosError(f"the store has no {role}")
                 await asyncio.sleep(0.1)
             return found
+        if role.startswith("cell"):
+            parts = {"cell": "", "cell-coordinators": "coordinator", "cell-servers": self._firms[0]}
+            cells = _cells(await self._report(self._manifest.url))
+            return [" ".join(node for node in cell if node.startswith(parts[role])) for cell in cells]
         named = {"server": self._exposed_servers(), "firm": self._firms, "sqlite": [SQLITE], "all": [""]}
         return named.get(role) or of_role(role, self._nodes)
 
@@ -137,17 +153,26 @@ class Site:
             "standby",
         ]:
             return f"the store's nodes are {roles}"
-        links = len(of_role("worker", self._nodes)) * len(of_role("coordinator", self._nodes))
+        links = len(of_role("worker", self._nodes)) * 2
         for url in self._manifest.urls:
             try:
                 async with asyncio.timeout(5), connect(url) as http:
                     response = await http.get("/metrics", headers=bearer(self._manifest.admin_key))
                     serving = len(_SERVING.findall(await response.text()))
+                    cells = _cells(await self._report(url)) if self._cells else []
             except (aiohttp.ClientError, TimeoutError):
                 return f"the gateway at {url} does not answer"
             if serving != links:
                 return f"the gateway at {url} knows of {serving} of the {links} links to servers"
+            if self._cells and [len(of_role("coordinator", cell)) for cell in cells] != [2, 2]:
+                return f"the gateway at {url} knows of the cells {cells}"
         return ""
+
+    async def _report(self, url: str) -> Report:
+        async with connect(url) as http:
+            response = await http.get("/v1/admin/status", headers=bearer(self._manifest.admin_key))
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=Report)
 
     async def _roles(self) -> dict[str, str]:
         path = self._home.root / "config" / f"{self._stores[0]}.toml"
@@ -164,5 +189,5 @@ class Site:
 
     def _host_of(self, node: str) -> str:
         if role_of(node) == "worker":
-            return node.replace("/", "-") if node in self._exposed_servers() else "firms"
+            return node.replace("/", "-") if self._cells or node in self._exposed_servers() else "firms"
         return node if self._stores else "centre"
