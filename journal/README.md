@@ -4,7 +4,7 @@ The journal says why enbanc is built as it is, and what was tried on the way. It
 [The manual](../README.md#documentation) describes the product as it is today.
 
 There are four kinds of entry: [decisions](#decisions), [measurements](#measurements), [checks](#checks) and [bugs](#bugs).
-For the heart of the design, read [accept-rule](accept-rule.md), [reconstructions](reconstructions.md), [planner](planner.md), [homes](homes.md), [ownership](ownership.md) and [failover](failover.md).
+For the heart of the design, read [accept-rule](accept-rule.md), [reconstructions](reconstructions.md), [planner](planner.md), [homes](homes.md), [cells](cells.md), [ownership](ownership.md) and [failover](failover.md).
 
 ## Decisions
 
@@ -43,7 +43,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | Entry | Decides | Still so? |
 | --- | --- | --- |
 | [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The homes; [every session now has a copy](bugs/coordinators/stop-5-copies.md) |
-| [spans](spans.md) | Each coordinator keeps to a few groups of servers | Yes |
+| [cells](cells.md) | A stored table gives each few coordinators a few servers of every firm | Yes |
+| [spans](spans.md) | Each coordinator keeps to a few groups of servers | No: see [cells](cells.md) |
 | [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bugs/coordinators/stop-5-copies.md) |
 | [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bugs/coordinators/stop-5-copies.md) |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
