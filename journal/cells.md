@@ -84,6 +84,14 @@ Two firms of six servers and four coordinators, with 40 sessions, on four cores 
 | Both coordinators of a cell | 1.8 s |
 | A whole cell, which had only five of the sessions | 0.8 s |
 
+`enbanc chaos --faults cells --store postgres` has the same site on pretended machines, with six sessions. Every promise held over 61,399 tokens (M):
+
+| Longest pause | Killed | Cut off |
+| --- | --- | --- |
+| A whole cell | 1.5 s | 1.4 s |
+| Its coordinators | 1.2 s | 1.7 s |
+| One firm's servers in it | 0.9 s | 2.1 s |
+
 With firms of twelve and eight coordinators, half of the servers were stopped and later started again. Four cells became two and then four, and no pause exceeded 0.5 s (M). That run was not overloaded, so it says nothing of the gain in output.
 Two such small cells on shared cores cannot show whether untouched cells keep 90% either.
 
