@@ -45,7 +45,7 @@ Ranges are fixed, where [spans](spans.md) followed the sessions. A gateway balan
 One more or one fewer keeps 66%. If ten neighbours go, closing the gap keeps 5%, and filling it from evenly spaced places 45%. New links, of 2,160: 27 when a firm loses a server, none for a lost coordinator, and 768 when all firms go from 30 to 33.
 A revision of 720 servers takes 7 ms, and the table has 5.5 KB.
 
-**Three servers a cell,** since a hearing needs three. So 96 firms of four are one cell of 384 links. Two cells would have 288, which did not seem worth a second rule. That is untimed.
+**Three servers a cell,** since a hearing needs three. So 96 firms of four are one cell of 384 links. Two cells would have 288, which did not seem worth a second rule. Neither is timed under load.
 
 **Who runs** comes from heartbeats, which say whom each coordinator has seated and for which models. The store's own list of servers takes 5 s to miss one, and does not know that a roster refuses it.
 So a roll-out or a higher cap on one server needs no rule of its own: every cell is lent a server of each kind.
@@ -63,7 +63,16 @@ The first wrote 2,050 tables and made 17,300 links in two minutes. Late servers 
 | One coordinator works out the tables. Together they had taken 8 cores | Not measured apart |
 | A server begins at most eight dials at once | 24 servers and 30 coordinators: 2,533 connections for 720 links became 782, and 34 s became 18 (H) |
 
-BENCH
+With all of them, on 32 idle cores, with SQLite, links between twins and no drafter (H). The crowded machine was not tried again:
+
+| Firms × servers, coordinators | Ready in | Links, and connections made | Cores of an idle coordinator |
+| --- | --- | --- | --- |
+| 24 × 3, 3 | 46 s, which includes a machine's first start | 216; 217 | 0.107 |
+| 24 × 30, 30 | **33 s** | 2,160; 2,867 | 0.126 |
+| 24 × 30, 48 | 36 s | 3,468; 4,400 | 0.143 |
+| 96 × 4, 12 | 25 s | 4,608; 4,614 | 0.337 |
+
+The first three have 72 links a coordinator, so an idle one still costs a fifth to a third more in the large clusters. Whether that is work or a busier machine is untraced. The last row is the price of one cell for 96 firms.
 
 The door, which greets a few callers at a time, stays: three coordinators with 720 servers are still one cell, and a firm may list only one coordinator.
 
@@ -99,6 +108,7 @@ Two such small cells on shared cores cannot show whether untouched cells keep 90
 
 In a hollow run with 30 coordinators, 349 sessions had moved as `cut_off`. I first blamed stalls, but stopping all servers for 1, 1.6 and 2.5 s drew no complaint. Giving them a tenth or a fifth of their time for 12 s drew 73 (H).
 A starved server answers its links in turn, so among 29 witnesses some one had always just heard it, and any witness counted. Each now has a tally of its own, and the same starving drew 2.
+The run of 3,000 sessions was not repeated, so this is its likely cause and not a proven one.
 
 A second false witness came with cells: whoever did not list a server counted as hearing it, and 17 sessions left a coordinator whose guest had frozen. Now only the cell's own servers are compared.
 

@@ -32,7 +32,7 @@ On a machine at twice its load, 720 servers in 24 processes, with one coordinato
 The prototype used one firm and multiplied its provenance by 24 inside the store's code. Here the roster has all its firms, served by hollow servers that stay idle, so the store is untouched.
 
 The manual's command ran once at 042c7685, on 32 idle cores with a window of 30 s. It wrote 69,700 tokens/s for 3,000 sessions. The three store nodes took 6.4 cores, six gateways 4.5 and 30 hollow coordinators 4.4.
-Two things are wrong at that size, though 40% of the machine was idle: 1,370 of 8,182 sessions were told to queue, and 349 moved because their owners were taken for cut off. The second is [traced and mended](cells.md#sessions-that-moved-for-no-cause).
+Two things are wrong at that size, though 40% of the machine was idle: 1,370 of 8,182 sessions were told to queue, and 349 moved because their owners were taken for cut off. The second has [a likely cause, which is mended](cells.md#sessions-that-moved-for-no-cause).
 
 Invented text must never pass for a firm's. So a directory is for one kind of coordinator for life, the command runs only in a directory that is marked, and it takes no outside database.
 
