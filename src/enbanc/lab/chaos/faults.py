@@ -185,7 +185,7 @@ FAULTS = [
 
 
 def schedule(words: list[str], store: str, choose: random.Random) -> list[Fault]:
-    """The faults that the words name, whole or by role or way, in a seeded order. No word: all of one cell."""
+    """The faults that the words name, in a seeded order. No word means all that need no cells."""
     possible = [fault for fault in FAULTS if fault.fits(store)]
     chosen = [] if words else [fault for fault in possible if not fault.needs_cells]
     for word in words:

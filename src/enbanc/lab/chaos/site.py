@@ -36,16 +36,23 @@ _SERVING = re.compile(r"^enbanc_server_up\{.*\} 1", re.MULTILINE)
 
 def _cells(report: Report) -> list[list[str]]:
     """Each one's nodes."""
-    servers = [(f"{firm.name}/{x.number}", x.cells) for firm in report.firms for x in firm.servers]
-    nodes = [*((each.name, [each.cell]) for each in report.coordinators), *servers]
+    nodes = [(each.name, [each.cell]) for each in report.coordinators if each.cell is not None]
+    nodes += [(f"{firm.name}/{x.number}", x.cells) for firm in report.firms for x in firm.servers]
     return [[name for name, cells in nodes if cell.number in cells] for cell in report.cells]
 
 
 class Site:
-    """Two gateways, two coordinators, the firms' servers and the store. With `cells`, enough for two cells."""
+    """Two gateways, two coordinators, the firms' servers and the store. `cells` makes two cells."""
 
     def __init__(
-        self, directory: Path, conditions: Conditions, store: StoreKind, *, spares: bool, shims: bool, cells: bool = False
+        self,
+        directory: Path,
+        conditions: Conditions,
+        store: StoreKind,
+        *,
+        spares: bool,
+        shims: bool,
+        cells: bool = False,
     ) -> None:
         self._home = Home(directory)
         self._conditions = conditions
