@@ -60,6 +60,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
 | [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes. New servers now [wait beside the old](../docs/protocol.md#versions) |
 | [protocol-5](protocol-5.md) | Probes go in the next batch, first lists are coarse, and only changes go down | Yes |
+| [cheaper-coordinator](cheaper-coordinator.md) | One coordinator for each server, follow-ups in the pass's own call, fine lists that guide drafts, and fewer polls | Yes |
 
 ### The prefix cache and long prompts
 

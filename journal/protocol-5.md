@@ -113,7 +113,7 @@ The full `peak` under `large-models`, on a quiet machine, in turn on seeds 7201 
 | Coordinators' cores for 10,000 tokens/s | 5.5, 5.3, 5.4 | 5.8, 5.9, 5.9 | 3 |
 
 **The bytes cost 6 to 7% of the speed, where the simulator said 3 to 5%.** Nodes scored for a token rose from 2.0 to 2.1, and the workers' cores from 15.6 to 16.5. The two changes were not timed apart.
-At 400 sessions the ingress is not short, so this pays only at a larger load, and `coarse_from` turns it off. Not tried: keeping both branches at a close call, and sending fine lists to guide drafts before they are vouched for.
+At 400 sessions the ingress is not short, so this pays only at a larger load, and `coarse_from` turns it off. [Later work](cheaper-coordinator.md) lets fine lists guide the drafts, which wins a part of that back.
 
 The exactness study compared 240,000 tokens of three firms with the reference, and none differed.
 Bytes and follow-ups were not measured on real networks, nor on a thin, distant link.
