@@ -46,7 +46,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [cells](cells.md) | A stored table gives each few coordinators a few servers of every firm | Yes |
 | [spans](spans.md) | Each coordinator keeps to a few groups of servers | No: see [cells](cells.md) |
 | [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bugs/coordinators/stop-5-copies.md) |
-| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | Only for those with [no copy](bugs/coordinators/stop-5-copies.md) |
+| [holdings](holdings.md) | Servers say how much of each text they hold, and whoever holds most scores it | Yes |
+| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | For those with [no copy](bugs/coordinators/stop-5-copies.md), and now by [holdings](holdings.md) |
 | [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
 | [lasting-disputes](lasting-disputes.md) | A firm's servers hold a dispute until it is settled, and a barred one pins nothing | Yes |
 | [servers-come-and-go](servers-come-and-go.md) | The store gives servers their numbers and knows them by marks, a clean stop is no loss, and doubts cross cells | Yes |
@@ -70,7 +71,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
 | [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
 | [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
-| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes |
+| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes, but [holdings](holdings.md) replaced the pairs |
 | [storing-once](storing-once.md) | Long prompts are chunks that one user's sessions share | Yes |
 | [tokenizing-once](tokenizing-once.md) | Where a text can be cut without changing its tokens | Yes |
 

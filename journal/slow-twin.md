@@ -16,5 +16,5 @@ That firm has the longest passes of the three, so with one server it is often la
 
 **The rule is now the reverse.** A server that is slow beside a sound twin is named in place of its firm, since that machine is what must be mended. If its twins are slow too, the firm is named. The test is unchanged.
 
-**Not done.** `Slowness` averages a firm's servers by the sessions that each scores, so a slow server raises its firm's price even where a twin scores all of them too. Counting only the quickest that cover every session cut the waiting, as above.
-Its effect on speed was not measured, in this scene or in the main job, so it was left out.
+**Done since**, with [holdings](holdings.md). `Slowness` averaged a firm's servers by the sessions that each scores, so a slow server raised its firm's price even where a twin scored all of them too. Counting only the quickest that cover every session cut the waiting, as above.
+Its effect on speed was not measured, in this scene or in the main job.
