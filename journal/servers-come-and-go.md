@@ -79,6 +79,8 @@ That run also showed the status calling servers silent, refused or half linked w
 Three later runs had longest pauses of 0.93, 1.88 and 0.95 s in the 12 s after SIGTERM, and the last two showed no problem in any status. Their new servers had a read-only mount for an identity.
 In the run with 1.88 s, output stayed at 40% afterwards as well. Another job was then allowed on the same cores, which is the likely cause, and that was not proved.
 
+**A server that had just come was not checked.** The table of cells needs a write to the store to learn of it, and until then placement took it for another cell's, with no copies. So a dispute in an outage of the store was never found, and three tests timed out. In a lone cell it now has a share of 0 at once. With several cells it still waits for the table.
+
 ## Finding twins
 
 `twins` now lists names, each of which may have many addresses. A server listens at the first that is its machine's and free, and learns who is at the others by asking. Coordinators say only which *numbers* it needs, so state still goes to no address that the firm did not name.

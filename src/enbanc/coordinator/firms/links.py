@@ -158,7 +158,7 @@ class Links:
     def add(self, panel: Panel) -> None:
         self.panels[panel.id] = panel
         panel.expect(self.caps)
-        panel.engine.assign(self.directory.shares(panel.firms), self.directory.positions)
+        self.assign(panel)
         heard = self.left_at | {ServerId(*name): server.heard_at for name, server in self.servers.items()}
         for name in sorted(heard, key=heard.__getitem__):
             panel.backdate(name.firm, heard[name])
@@ -171,7 +171,15 @@ class Links:
             self.expect(self._all_caps)
             self.on_change()
             for panel in self.panels.values():
-                panel.engine.assign(self.directory.shares(panel.firms), self.directory.positions)
+                self.assign(panel)
+
+    def assign(self, panel: Panel) -> None:
+        """The table needs the store to learn of a server. In a lone cell, that has copies meanwhile."""
+        shares = self.directory.shares(panel.firms)
+        for seat in panel.seats.values():
+            if shares[seat.firm] and not self.directory.is_guest(panel.firms[seat.firm], seat.number):
+                shares[seat.firm].setdefault(seat.number, 0.0)
+        panel.engine.assign(shares, self.directory.positions)
 
     def expect(self, caps: dict[ServerId, Cap]) -> None:
         self._all_caps = caps
@@ -644,6 +652,7 @@ class Downlink(Channel[FromWorker]):
         self.publishers[lane] = Publisher(self.window, self.send)
         panel.seat(seat, self, lane, hello, offer.open_tokens, carrier)
         panel.engine.note_twins(seat, self._linked)
+        self._links.assign(panel)
 
     def _object(self, notice: Notice, hello: Hello) -> None:
         if notice.reason and notice.reason != self._objection:
