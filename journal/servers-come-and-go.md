@@ -86,6 +86,8 @@ In the run with 1.88 s, output stayed at 40% afterwards as well. Another job was
 `twins` now lists names, each of which may have many addresses. A server listens at the first that is its machine's and free, and learns who is at the others by asking. Coordinators say only which *numbers* it needs, so state still goes to no address that the firm did not name.
 A server dials the address where a missing twin was last seen, and unknown ones. Only if that fails for a second does it ask at the others, each at most every 5 s. A list's order is the first guess, so a released list, or the lab's, needs no search.
 
+Twins used to be the bits of one number, so only 0 to 62 could have any. A firm of sixty that replaces its servers passes that, so now every number that is given out can.
+
 A server that is told of no cells keeps links to all. **Not built:** taking state from another cell. The new cell's coordinator does not know which server has the text, and no link to it exists, so the text is read again.
 
 ## Doubts cross cells through the store

@@ -166,8 +166,8 @@ async def test_twins_behind_one_name_find_each_other_as_they_come(firm: Firm, mo
 
 async def test_a_server_keeps_links_to_the_twins_of_its_cells_only(firm: Firm) -> None:
     """Their numbers are not their places in the list, so each must be sought."""
-    servers = {number: firm.start(number, fixed=False) for number in (9, 0, 4)}
-    for cells in [{9, 0}, {4}], [{9, 4}, {0}], [{9, 0, 4}], [{0, 4}, {9}]:
+    servers = {number: firm.start(number, fixed=False) for number in (254, 0, 4)}
+    for cells in [{254, 0}, {4}], [{254, 4}, {0}], [{254, 0, 4}], [{0, 4}, {254}]:
         wanted = {number: frozenset(cell - {number}) for cell in cells for number in cell}
         for number, server in servers.items():
             server.twins.keep_to(wanted[number])

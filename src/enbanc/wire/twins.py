@@ -8,10 +8,10 @@ from msgspec import Meta
 
 from enbanc.decoding.arrays import Records
 from enbanc.forest.errors import ProtocolError
-from enbanc.forest.work import Count
+from enbanc.forest.work import NO_SOURCE, Count
 
-MAX_TWINS = 63
-"""A set of them is the bits of one number."""
+MAX_TWINS = NO_SOURCE
+"""A session's source is one byte."""
 MAX_MESSAGE = 64 << 20
 MAX_IN_BEAT = 128 << 10
 """A parcel with more bytes of states sends them on a pipe."""

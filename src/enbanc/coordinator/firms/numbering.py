@@ -9,8 +9,9 @@ from typing import Literal
 
 from enbanc.store.tables.standing import Tenure
 from enbanc.wire.fleet import Apply
+from enbanc.wire.twins import MAX_TWINS
 
-NUMBERS = range(256)
+NUMBERS = range(MAX_TWINS)
 REST_S = 90.0
 """Before a newcomer gets a number that was given up. An answer can be disputed for a minute."""
 Occupancy = Literal["here", "heard", "unsure", "vacant"]

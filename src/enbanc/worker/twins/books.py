@@ -5,6 +5,7 @@ import numpy as np
 from enbanc.decoding.arrays import I32, I64, U8, Flags, Records
 from enbanc.decoding.noise import mix
 from enbanc.forest.trees import NONE
+from enbanc.forest.work import NO_SOURCE
 from enbanc.jit import kernel, lean_kernel
 from enbanc.models.base import STRETCH, Stretches
 from enbanc.wire.twins import RUN, WANT
@@ -60,11 +61,11 @@ def choose(
     sources: U8,
     mine: Flags,
     evicted: Flags,
-    usable: int,
+    usable: Flags,
     now: float,
     patience_s: float,
 ) -> tuple[Flags, int, Records, I64]:
-    """Which slots wait for their states, and are not read. `usable` has a bit for each twin that may send.
+    """Which slots wait for their states, and are not read. `usable` says by number which twins may send.
 
     Also returns the tokens that are overdue in this way, and what to ask of which twin.
     """
@@ -74,9 +75,9 @@ def choose(
         if not slot["size"]:
             continue
         book, source, unread = books[index], int(sources[index]), slot["size"] - 1 - slot["read"]
-        borrows = source >= 63 and book["asker"] != NONE and book["lendable"] - slot["read"] > SLIGHT
+        borrows = source == NO_SOURCE and book["asker"] != NONE and book["lendable"] - slot["read"] > SLIGHT
         source = book["asker"] if borrows else source
-        offered = source < 63 and usable >> source & 1 == 1 and not evicted[index]
+        offered = source != NO_SOURCE and usable[source] and not evicted[index]
         lacks = offered and unread > SLIGHT
         due = lacks and (borrows or not slot["opened"])  # A prompt may still be in the twin's queue.
         if not due or np.isnan(book["level_at"]):
@@ -155,13 +156,13 @@ def due_runs(
         run["end"], run["digest"] = book["sent"], _digest(book, slot, tokens, book["sent"])
         stretch["handle"], stretch["trunk"] = slot["handle"], slot["start"]
         stretch["start"], stretch["end"] = run["start"], run["end"]
-        places[count], count = book["feed"] << 6 | book["asker"], count + 1
+        places[count], count = book["feed"] << 8 | book["asker"], count + 1
     order = np.argsort(places[:count], kind="mergesort")
     parcels, last = np.zeros((count, 5), np.int64), -1
     for index, at in enumerate(order):
         if not index or places[at] != places[order[index - 1]]:
             last += 1
-            parcels[last, 0], parcels[last, 1], parcels[last, 3] = places[at] & 63, places[at] >> 6, index
+            parcels[last, 0], parcels[last, 1], parcels[last, 3] = places[at] & 255, places[at] >> 8, index
         parcels[last, 2] += runs[at]["end"] - runs[at]["start"]
         parcels[last, 4] = index + 1
     return runs[order], stretches[order], parcels[: last + 1]
@@ -211,7 +212,9 @@ def accept(
 def warm(slots: Records, tokens: I32) -> None:
     """Load the kernels, with a forest's columns."""
     books, sources = np.array([BLANK] * len(slots), BOOK), np.frombuffer(bytes(len(slots)), np.uint8)
-    wants = choose(slots, books, sources, none := np.zeros(len(slots), np.bool_), none, 1, 0.0, 1.0)[2]
+    wants = choose(
+        slots, books, sources, none := np.zeros(len(slots), np.bool_), none, np.ones(1, np.bool_), 0.0, 1.0
+    )[2]
     subscribe(slots, books, wants, 0, 0)
     runs, stretches, _ = due_runs(slots, books, tokens, np.ones(1, np.int64), 1)
     is_due(slots, books, 1)

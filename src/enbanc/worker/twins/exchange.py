@@ -159,14 +159,15 @@ class Exchange:
             slots = mirror.forest.slots
             slots["read"][np.isin(slots["handle"], stretches["handle"])] = 0
         chores = [chore for number in self._twins for chore in self._unpack(number, now)]
-        usable = sum(1 << at for at in self._twins if now >= self._shunned_until[at])
+        usable = np.zeros(MAX_TWINS, np.bool_)
+        usable[senders := [at for at in self._twins if now >= self._shunned_until[at]]] = True
         behind = sum(mirror.behind for mirror in self._mirrors.values())
         patience_s = self._tuning.state_patience_s + self._tuning.state_slower * behind * token_s
         if review := now >= self._reviewed_at + self._tuning.copies_every_s:
             self._reviewed_at = now
         for feed, mirror in self._mirrors.items():
             mirror.rests &= not review
-            if mirror.rests or not (usable or mirror.waits.any()) or not mirror.model.state_bytes:
+            if mirror.rests or not (senders or mirror.waits.any()) or not mirror.model.state_bytes:
                 continue
             columns = mirror.forest.slots, mirror.books, mirror.sources, mirror.mine, mirror.evicted
             mirror.waits, mirror.behind, wants, twins = books.choose(*columns, usable, now, patience_s)
