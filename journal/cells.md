@@ -79,7 +79,7 @@ The door, which greets a few callers at a time, stays: three coordinators with 7
 ## Reading only the neighbours
 
 Each coordinator read every heartbeat four times a second. Now it reads its own cell's and the next one's, and any row whose slow part has a new digest. Any news makes all read everything for 2 s, so takeovers use the same rule as before, with the same facts everywhere.
-A dead cell has no news to give. The cell before it times its silence and takes it out of the table, and the rest take that for a gateway's word. A first version took it only for coordinators that it had never listed, and two dead neighbours then kept sessions past ten rounds.
+A dead cell has no news to give. The cell before it times its silence and says so in its heartbeats, which the rest believe unless they have seen that coordinator beat. A first version believed it only of coordinators that it had never listed, and two dead neighbours then kept sessions past ten rounds.
 
 A dead coordinator's sessions go to its cell: in the prototype that took 1.2 s, against 3.3 s if any cell might inherit. A cell that loses a firm's servers is lent others before its sessions may move, since one firm then reads and not all.
 
@@ -111,6 +111,20 @@ A starved server answers its links in turn, so among 29 witnesses some one had a
 The run of 3,000 sessions was not repeated, so this is its likely cause and not a proven one.
 
 A second false witness came with cells: whoever did not list a server counted as hearing it, and 17 sessions left a coordinator whose guest had frozen. Now only the cell's own servers are compared.
+
+## On separate machines
+
+The first run at full size had 720 servers and 45 coordinators, at bc41a714 (M). Ten cells formed. Its logs showed three faults of this design. The mends have tests, but **have not run at that size**.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| With the store's primary on a starved host, 897 sessions left live coordinators as `silent`, through about 100 tables | All 45 wrote each death into the table. They queued for one row, with a flush of 100 ms each, which probably held up more heartbeats | Only the first living coordinator writes. A round that claims sessions writes no table. Nothing settles while coordinators come and go |
+| The same | A slow store gave a silent coordinator no more time | Each allows twice the third longest wait of its own last 40 heartbeats, up to 3 s |
+| One coordinator inherited 131 sessions within 45 s, and then lagged | The rest of its cell were on starved hosts, and a cell inherited whatever was left of it | With 32 sessions or more, the cell inherits only if at most a third of it ails |
+
+In a run with no fault, 252 sessions moved as `slow`. The same few coordinators complained again and again, some while idle, and hosts took up to 39% of a machine in the next run. So I take those verdicts for right.
+A loss of power at a third of one firm's servers, and at three coordinators, paused sessions for up to 7.6 s, **over the floor of 5 s**. The lent servers came after 1 to 2 s, and the heirs claimed within a second.
+Every coordinator then marked each lost server in the store, 895 times in all. How much of the pause that and the slow store made is untraced.
 
 ## Changed tests
 

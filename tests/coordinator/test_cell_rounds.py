@@ -56,6 +56,7 @@ class Cluster:
 
 @pytest.fixture
 async def cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Cluster]:
+    monkeypatch.setattr("enbanc.coordinator.ownership.succession._STORE_WAITS", 0)
     for name in "SILENCE_S", "STUCK_S":  # Only rounds count here, however slow the machine is.
         monkeypatch.setattr(pulses, name, 1e9)
     async with contextlib.AsyncExitStack() as stack:
@@ -95,11 +96,13 @@ async def test_a_dead_coordinators_sessions_go_to_its_cell_and_it_returns_there(
     dead, mate = before[2]
     await cluster.open([dead], 20)
     await cluster.rounds(DEAD_ROUNDS + 1, without=[dead])
-    assert (await cluster.owners(), cluster.table.cells[2]) == ({mate: 20}, (mate,))
+    assert await cluster.owners() == {mate: 20}
+    await cluster.rounds(2, without=[dead])
+    assert cluster.table.cells[2] == (mate,)
     version = cluster.table.version
     await cluster.rounds(10, without=[dead])
     assert cluster.table.version == version  # Those who did not watch it do not bring it back.
-    await cluster.rounds(2)
+    await cluster.rounds(3)
     assert cluster.table.cells == before
 
 
@@ -110,7 +113,7 @@ async def test_lost_cells_sessions_spread_over_all_the_others(cluster: Cluster, 
     await cluster.rounds(DEAD_ROUNDS * len(lost) + 2, without=dead)
     owners = await cluster.owners()
     assert owners.keys() == set(NAMES) - set(dead)
-    await cluster.rounds(SETTLING_ROUNDS + 2, without=dead)
+    await cluster.rounds(SETTLING_ROUNDS + 6, without=dead)
     assert [len(cell) for cell in cluster.table.cells] == [2] * (5 - len(lost))
     assert await cluster.owners() == owners
 
@@ -170,3 +173,25 @@ def test_a_coordinator_vouches_for_no_server_that_it_lacks_and_complains_of_no_g
     guest = min(set(range(15)) - {seated, *lacked})
     echoes = directory.comparable({"a": 9, f"a/{seated}": 9, f"a/{guest}": 0}, 8.5)
     assert echoes == {"a": 9, f"a/{seated}": 9} | {f"a/{number}": 8.5 for number in lacked}
+
+
+async def test_one_coordinator_writes_a_death_into_the_table_even_the_last_writers(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    writers, replace = set(), Registry.replace
+
+    async def noted(registry: Registry, *arguments) -> bool:
+        writers.update(name for name, pulse in cluster.pulses.items() if pulse._store.registry is registry)
+        return await replace(registry, *arguments)
+
+    monkeypatch.setattr(Registry, "replace", noted)
+    await cluster.rounds(2 * DEAD_ROUNDS, without=["c0", "c5"])
+    assert (writers, cluster.table.lost.keys()) == ({"c1"}, {"c0", "c5"})
+
+
+async def test_a_lone_heir_shares_a_full_coordinators_sessions_with_the_other_cells(cluster: Cluster) -> None:
+    dead, mate = cluster.table.cells[2]
+    await cluster.open([dead], 70)
+    await cluster.rounds(2)
+    await cluster.rounds(DEAD_ROUNDS + 2, without=[dead])
+    assert dead not in (owners := await cluster.owners()) and owners[mate] < 30

@@ -25,7 +25,7 @@ class Node:
         self.diagnosis, self.succession = Diagnosis(self.vitals), Succession(name)
         self.echoes = {"north": -math.inf, "south": -math.inf}
         self.deaf_to: set[str] = set()
-        self.starved = self.lag_s = self.pace_s = 0.0
+        self.starved = self.lag_s = self.pace_s = self.store_s = 0.0
         self.draining = self.after_gap = False
         self.loaded = True
 
@@ -66,7 +66,9 @@ class Bench:
         note = replace(node.diagnosis.note(node.vitals, self.now), address=name).encode()
         self.registry[name] = Coordinator(name, "", node.draining, beats, note)
         leases = [Lease(session, owner, 0, "roster") for session, owner in self.owners.items()]
-        others = node.succession.observe(list(self.registry.values()), after_gap=node.after_gap)
+        others = node.succession.observe(
+            list(self.registry.values()), after_gap=node.after_gap, store_s=node.store_s
+        )
         node.after_gap = False
         node.diagnosis.review(node.vitals, others, {"roster"} if name in self.owners.values() else set())
         for lease, reason in node.succession.claims(leases):
@@ -96,6 +98,14 @@ def test_the_first_to_find_the_store_again_gives_the_others_time() -> None:
     bench["b"].after_gap = True
     assert bench.rounds("b", 2 * DEAD_ROUNDS) == {"a": SESSIONS}
     assert bench.rounds("b", 10) == {"b": SESSIONS}
+
+
+def test_a_store_that_keeps_our_heartbeats_waiting_may_do_so_to_anothers() -> None:
+    bench = Bench()
+    bench["b"].store_s = bench["c"].store_s = 1.0
+    bench.rounds("abc", 1)
+    assert bench.rounds("bc", 2 * DEAD_ROUNDS) == {"a": SESSIONS}
+    assert bench.rounds("bc", DEAD_ROUNDS).keys() == {"b", "c"}
 
 
 def test_one_that_died_with_the_stores_primary_is_not_waited_for_once_most_are_back() -> None:

@@ -1,6 +1,7 @@
 """Keeps the stored table in step with who runs. Any coordinator may write it, and the first wins.
 
-In a large cluster the others leave changes of servers to the first by name, as all would work out the same.
+In a large cluster each leaves it to the first by name of those that it takes to be alive. All would write the
+same, and would queue for one row with a flush each, while their heartbeats waited.
 """
 
 from collections.abc import Iterable, Mapping
@@ -17,7 +18,7 @@ DOCUMENT = "cells"
 SETTLING_ROUNDS = 40
 """A lost node's place is kept for so long. Most restarts take less."""
 _SPACING_ROUNDS = 2
-"""In a large cluster, between two tables that differ only in their servers."""
+"""In a large cluster, between two tables."""
 _LULL_ROUNDS, _GATHERING_ROUNDS = 8, 40
 """There, new servers get their places together: once none has come for the first time, or after the second.
 Each table makes servers dial, and one for each of 720 newcomers overloads every machine."""
@@ -62,16 +63,18 @@ class Steward:
     async def review(self, coordinators: Mapping[str, str], heard: Iterable[Heard]) -> None:
         """One round, after `read`. `heard` is from those coordinators."""
         old, is_large = self.table, len(coordinators) > FEW_COORDINATORS
-        if is_large and self._name != min(coordinators) and coordinators == old.addresses:
-            self._unsettled, self._newcomers, self._waits = 0, frozenset(), False
+        if is_large and self._name != min(coordinators):
+            self._unsettled, self._newcomers, self._waits, self._reviewed = 0, frozenset(), False, None
             return
         seated = frozenset().union(*(each.seated for each in heard))
         self._age = self._age + 1 if old is self._aged else 0
         self._aged, self._newcomers = old, self._newcomers if is_large else frozenset()
         seated = self._admitted(seated) if is_large else seated
-        self._unsettled += self._unsettled > 0
+        # While coordinators come and go, which of them are lost for good is not known.
+        if self._unsettled:
+            self._unsettled = self._unsettled + 1 if coordinators == old.addresses else 1
         settle, case = self._unsettled > SETTLING_ROUNDS, (self._stored, coordinators, seated)
-        self._waits = is_large and self._age < _SPACING_ROUNDS and coordinators == old.addresses
+        self._waits = is_large and self._age < _SPACING_ROUNDS
         if self._waits or not coordinators or (case == self._reviewed and not settle):
             return
         here = {(server.firm, server.number) for server in seated}

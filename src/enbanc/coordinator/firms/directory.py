@@ -76,6 +76,11 @@ class Directory:
             return 1
         return len(self.table.firms[firm].line) / len(self.table.cells) / len(members) * (number in members)
 
+    @property
+    def is_steward(self) -> bool:
+        """Whether to make a write that every coordinator would make. In a large cluster only one does."""
+        return len(self.table.addresses) <= FEW_COORDINATORS or self.name == min(self.table.addresses)
+
     def is_guest(self, firm: str, number: int) -> bool:
         return len(self.table.cells) > 1 and number not in self._members.get(firm, ())
 

@@ -2,7 +2,7 @@
 
 While all is well a coordinator reads only its own cell's and the next one's, so an idle round costs the same
 in any cluster. Whoever has news changes the digest in its heartbeat, which makes everybody read everything.
-A cell that dies whole can say nothing, so the cell before it does, by taking it out of the table.
+A cell that dies whole can say nothing, so the cell before it reports the deaths.
 """
 
 from collections.abc import Sequence

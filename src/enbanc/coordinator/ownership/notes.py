@@ -45,6 +45,7 @@ class Note(msgspec.Struct, frozen=True):
     """Whether it had neither sessions nor a trial in the last round, so that its figures may flatter it."""
     cell: int = 0
     """Its own, or its last."""
+    sessions: int = 0
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

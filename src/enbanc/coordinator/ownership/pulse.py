@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -31,6 +31,7 @@ from enbanc.store.tables.registry import Heard
 
 SILENCE_S = DEAD_ROUNDS * ROUND_S
 """The others take a longer gap between heartbeats for death."""
+_WAITS = 40
 _log = structlog.get_logger()
 
 
@@ -74,6 +75,9 @@ class Pulse:
         self._late = self._gap = False
         self._namesake = ""
         self._steward, self._lookout, self._cell = Steward(name, self._store.registry), Lookout(name), 0
+        self._sessions = 0
+        self._waits = deque([0.0] * _WAITS, maxlen=_WAITS)
+        """How long the store took over each of our latest heartbeats."""
         self._elsewhere: frozenset[int] = frozenset()
 
     @property
@@ -115,13 +119,17 @@ class Pulse:
         if time.monotonic() - self._probe.latest.at > STUCK_S:
             return
         self.note = self._diagnosis.note(self._probe.latest, time.monotonic())
-        note = replace(self.note, address=self.for_firms, cell=self._cell).encode()
+        note = replace(self.note, address=self.for_firms, cell=self._cell, sessions=self._sessions).encode()
         ailing = self.draining or bool(self._diagnosis.complaints)
-        heard = replace(self.heard, version=self._steward.table.version, ailing=ailing)
+        heard = replace(
+            self.heard, version=self._steward.table.version, ailing=ailing, dead=self._succession.found_dead()
+        )
+        began = time.monotonic()
         await self._store.registry.heartbeat(
             self._name, self.address, draining=self.draining, note=note, heard=heard
         )
         now = time.monotonic()
+        self._waits.append(now - began)
         late, self.beat_at = now - self.beat_at > SILENCE_S, now
         # Only once, or a store that is always slow would shield the dead.
         self._gap |= late and not self._late
@@ -138,7 +146,9 @@ class Pulse:
             self._lookout.alarm()
         census, listed, alert = await self._look()
         self._gap &= not after_gap
-        others = succession.observe(listed, after_gap=after_gap)
+        # A long wait or two are an outage, which has a rule of its own.
+        self._sessions, store_s = len(census.epochs), sorted(self._waits)[-3]
+        others = succession.observe(listed, after_gap=after_gap, store_s=store_s)
         self._diagnose(others, set(census.held))
         self._check_name(listed)
         claimed, reasons = [], Counter[str]()
@@ -159,7 +169,8 @@ class Pulse:
                 succession.members(steward.table.addresses),
             )
             addresses = {name: address for name, (address, _) in members.items()}
-            await steward.review(addresses, (heard for _, heard in members.values()))
+            if not claimed:  # Those must not wait for another write.
+                await steward.review(addresses, (heard for _, heard in members.values()))
         table = steward.table
         self._cell = self._cell if (cell := table.cell_of(self._name)) is None else cell
         self._lookout.end_round(amiss=succession.is_amiss or steward.is_busy or cell is None)
@@ -170,18 +181,15 @@ class Pulse:
 
     async def _look(self) -> tuple[Census, list[Coordinator], bool]:
         """Our sessions, the heartbeats that we need, and whether those are all and the table is read too."""
-        store, lookout, before = self._store, self._lookout, self._steward.table
+        store, lookout = self._store, self._lookout
         if not lookout.is_alert:
             census = await store.ledger.census(
-                self._name, others=(watched := lookout.watched(before)) is None
+                self._name, others=(watched := lookout.watched(self._steward.table)) is None
             )
             lookout.see(listed := await store.registry.peers(watched), watched)
             if not lookout.is_alert:
                 return census, listed, False
         await self._steward.read()
-        for name in before.addresses.keys() - self._steward.table.addresses.keys():
-            if not self._succession.has_timed(name):  # Whoever took it out has.
-                self._succession.gone(name)
         census = await store.ledger.census(self._name)
         lookout.see(listed := await store.registry.peers(), None)
         return census, listed, True

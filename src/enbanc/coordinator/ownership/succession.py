@@ -19,6 +19,10 @@ DEAD_ROUNDS = 4
 MOST_CLAIMS = 64
 """In a round. Opening a session costs its new owner's loop, and every firm, the whole prefix."""
 _GRACE_ROUNDS = 12
+_STORE_WAITS = 2
+_MANY_SESSIONS = 32
+"""With so many, a coordinator's sessions stay in its cell only if that has two heirs for each that ails.
+Coordinators run close to their limit, and one that gets twice its load stops all of it."""
 _LAPSES, _LAPSE_MEMORY_ROUNDS = 3, 80
 """One that has itself passed for dead this often and lately is on an overloaded machine, and would be no
 better an owner. It allows the others `_GRACE_ROUNDS` more."""
@@ -77,13 +81,16 @@ class Succession:
         self._lapses: list[int] = []
         """The same for each recent time."""
 
-    def observe(self, listed: Sequence[Coordinator], *, after_gap: bool = False) -> list[Note]:
+    def observe(
+        self, listed: Sequence[Coordinator], *, after_gap: bool = False, store_s: float = 0.0
+    ) -> list[Note]:
         """Take in the registry, and return the notes that the others have written in the last two rounds.
 
         `after_gap` says that our own heartbeats were held up. If nobody else's went on meanwhile, the
         store was away, and the others may need longer than we did to find it again. A listing that was
         under way may have shown their progress before our late heartbeat was accepted.
         Once most are back, the rest have only the usual time: they may have died with the store's primary.
+        `store_s` is how long the store has lately kept our heartbeats waiting. It may do so to anybody's.
         """
         before, gone = self._peers, self._gone
         gained = {peer.name: peer.beats - before[peer.name].beats for peer in listed if peer.name in before}
@@ -93,6 +100,8 @@ class Succession:
         self._lapses = [age + rounds for age in self._lapses if age < _LAPSE_MEMORY_ROUNDS]
         self._lapses += [0] * (theirs - rounds >= DEAD_ROUNDS - 1)
         least = DEAD_ROUNDS + _GRACE_ROUNDS * (len(self._lapses) >= _LAPSES)
+        least += min(int(_STORE_WAITS * store_s / ROUND_S), _GRACE_ROUNDS)
+        reported = {death for row in listed for death in row.heard.dead}
         outage = after_gap and theirs < DEAD_ROUNDS <= self._since_outrun
         living = [name for name in gained if gained[name] or not before[name].dead]
         back = sum(gained[name] > 0 for name in living)
@@ -104,7 +113,7 @@ class Succession:
             peer = _Peer(row.beats, 0, allowed, row.draining, note, row.heard, row.name in gained)
             if gained.get(row.name) == 0:
                 peer = before[row.name]._replace(silent=before[row.name].silent + rounds)
-            if row.name in gone:
+            if row.name in gone or (not peer.timed and (row.name, row.beats) in reported):
                 peer = peer._replace(allowed=0)
             elif outage and not (row.name in before and before[row.name].dead):
                 peer = peer._replace(allowed=max(peer.allowed, peer.silent + _GRACE_ROUNDS))
@@ -133,8 +142,9 @@ class Succession:
             self._gone.add(name)
         return news
 
-    def has_timed(self, name: str) -> bool:
-        return name in self._peers and self._peers[name].timed
+    def found_dead(self) -> frozenset[tuple[str, int]]:
+        """For `Heard.dead`."""
+        return frozenset((name, x.beats) for name, x in self._peers.items() if x.dead and x.timed)
 
     def heirs(self, roster: str, reason: Reason, cell: int | None = None) -> list[str]:
         """Who shares out the sessions that leave for this reason: the fittest, if they are fit enough.
@@ -166,10 +176,17 @@ class Succession:
             reason = self._peers[owner].trouble(roster) if owner in self._peers else "silent"
             if reason == "slow" and settling:
                 continue
-            cell = self._peers[owner].note.cell if owner in self._peers else None
+            cell = self._inheriting_cell(owner, roster)
             if reason and owner != self._name and self._name in (heirs := self.heirs(roster, reason, cell)):
                 moving[owner, roster] = reason, heirs
         return moving
+
+    def _inheriting_cell(self, owner: str | None, roster: str) -> int | None:
+        if owner not in self._peers:
+            return None
+        note = self._peers[owner].note
+        ailing = [bool(x.trouble(roster)) for x in self._peers.values() if x.note.cell == note.cell]
+        return note.cell if note.sessions < _MANY_SESSIONS or 3 * sum(ailing) <= len(ailing) else None
 
     def claims(self, leases: Sequence[Lease]) -> list[Claim]:
         """Our share of these sessions that should move, oldest first."""

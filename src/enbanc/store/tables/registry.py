@@ -40,6 +40,8 @@ class Heard(msgspec.Struct, frozen=True, array_like=True):
     """Of its table of cells."""
     ailing: bool = False
     """Whether it wants sessions taken."""
+    dead: frozenset[tuple[str, int]] = frozenset()
+    """The coordinators whose silence it has timed, each with its last count of beats."""
 
 
 _NOTHING = Heard()
