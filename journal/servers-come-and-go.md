@@ -49,7 +49,7 @@ The existing tests of disputes, on real processes, found all three.
 ## A clean stop, a loss and a replacement
 
 A tenure says whether its server has `joined`, is `leaving`, has `left` or is `lost`. On SIGTERM a server says so, and waits up to a second after its drain to hear that the store knows.
-Any coordinator marks a server as lost once none has heard it for 5 s. This replaces the gateways' own list of servers, which each read every second.
+A server is marked as lost once no coordinator has heard it for 5 s. At first any could do that, and at full size all 45 made each write at once. Now only the table's steward does. This replaces the gateways' own list of servers, which each read every second.
 
 A lost server is *replaced* once its firm runs as many servers as it did with it. Two simpler rules were rejected:
 

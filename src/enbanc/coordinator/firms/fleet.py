@@ -1,7 +1,8 @@
 """Keeps the store's list of servers true: who has which number, and who runs, is leaving or is lost.
 
-Any coordinator may make any change, on condition that the server's tenure is still as it saw it. So none is
-in charge, and none can undo another's. See journal/servers-come-and-go.md.
+Any coordinator may make any change, on condition that the server's tenure is still as it saw it. So none can
+undo another's, and it does not matter if two take themselves for the steward.
+See journal/servers-come-and-go.md.
 """
 
 import asyncio
@@ -107,6 +108,8 @@ class Fleet:
                 await self._reserve(server, tenure, applicant, is_disputed=server in links.disputed)
         silences = {process: self._unheard_s(process) for process in self._awaited.keys() - heard}
         self._unheard_since = {process: self._unheard_since[process] for process in silences}
+        if not links.directory.is_steward:  # Dozens that made one write at once would queue for its row.
+            return
         for server, silent_s in [(self._awaited[process], each) for process, each in silences.items()]:
             await self._miss(server, silent_s, heard)
         for server in self._replaced:
