@@ -7,7 +7,7 @@ from enbanc.coordinator.placement.seating import Kept
 from enbanc.forest import scores, varint
 from enbanc.forest.errors import ProtocolError
 from enbanc.forest.stock import MOST_KEPT, WHOLE, Stock
-from tests.engine.rig import STEP_S, MadeUp
+from tests.engine.rig import MadeUp
 from tests.engine.test_contracts import ADA, BEN, SIZE, Firm, text
 from tests.engine.test_copies import Busy
 from tests.engine.test_homes import start
@@ -97,8 +97,10 @@ def test_many_questions_on_one_contract_spread_over_the_cell_and_it_is_read_once
     firm.write(contract)
     for seed in range(24):
         firm.ask(contract + text(seed, 5), max_tokens=2000, user=ADA + seed)
-    firm.rounds(round(3.5 / STEP_S))
-    assert [scorer.homes for scorer in firm.scorers[:6]] == pytest.approx([4] * 6, abs=2)
+    began = firm.now
+    while [scorer.homes for scorer in firm.scorers[:6]] != [4] * 6:
+        firm.rounds(1)
+        assert firm.now < began + 6
     assert len(firm.rounds(5)) == 24
     assert sum(firm.reads) < 2.2 * SIZE  # The second reading is of the session that is checked.
 
