@@ -75,14 +75,14 @@ def test_a_backlog_is_read_shortest_first_in_every_second_pass_and_until_a_beat(
     assert not allot(budget, *sessions).writes
 
 
-def test_with_nothing_to_write_nine_tenths_of_each_pass_go_to_a_burst_of_prompts():
+def test_with_nothing_to_write_nearly_all_of_each_pass_goes_to_a_burst_of_prompts():
     budget = timed()
-    assert [allot(budget, *[(3000, 1, 1)] * 200).reads.sum() for _ in range(3)] == [2000] * 3
+    assert [allot(budget, *[(3000, 1, 1)] * 200).reads.sum() for _ in range(3)] == [4200] * 3
 
 
 def test_the_prompt_that_has_waited_longest_gets_a_share_however_long_it_is():
     reads = allot(timed(), *[(200, 1, 2**17)] * 50, (128_000, 1, 2**17.5)).reads
-    assert (reads[-1], reads.sum()) == (500, 2000)
+    assert (reads[-1], reads.sum()) == (1050, 4200)
 
 
 def test_lost_sessions_are_read_longest_first_and_ahead_of_drafts_and_prompts_until_none_waits():

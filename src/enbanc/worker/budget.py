@@ -42,6 +42,8 @@ _FIRST_TOKENS, _SAFE_S, _TOO_LONG_S = 16, 0.7, 1.0
 """A server answers only between passes, so a pass of 2 s would have its firm named as silent."""
 _STALL_S = 0.15
 """After a pass that wrote and was this late, the next writes too."""
+_BURST = 16
+"""With so many texts to read, a pass reads until every second beat, which halves the passes' fixed time."""
 _SMOOTHING = 0.15
 
 MakeReady = Callable[[int, int], bool]
@@ -232,7 +234,7 @@ class Budget:
     def _read(self, wants: Wants, most: int, now: float, make_ready: MakeReady | None) -> Allotment | None:
         """A pass that only reads, until a beat."""
         meter, reads, order = self._meter, np.zeros_like(wants.unread), self._order(wants)
-        beat_s, fixed_s = self._tuning.turn_s, meter.lasts_s(Effort())
+        beat_s, fixed_s = self._tuning.turn_s * (1 + (len(order) >= _BURST)), meter.lasts_s(Effort())
         least_s = max(self._tuning.least_turn * beat_s, 2 * fixed_s, meter.writing_s / 2)
         least_s = max(least_s, TAIL * meter.token_s)
         seconds = least_s + -(now + self.offset_s + fixed_s + least_s) % beat_s
