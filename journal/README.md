@@ -32,7 +32,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [learnt-odds](learnt-odds.md) | A guess's chance is learnt from verdicts | Yes |
 | [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
 | [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
-| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but room is now [leased](bugs/servers/stop-4-big-sessions-not-alone.md) |
+| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but a shared server now [goes by tickets](one-table.md) |
 | [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bugs/coordinators/stop-new-negative-penalties.md) now costs more |
 | [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
 | [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
@@ -71,7 +71,9 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
 | [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
 | [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
-| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | Yes, but [holdings](holdings.md) replaced the pairs |
+| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | The turns and the parking; see [one-budget](one-budget.md) and [holdings](holdings.md) |
+| [one-budget](one-budget.md) | One budget serves roots, paused texts, drafts and prompts, and a reading carries the probe | Yes |
+| [one-table](one-table.md) | A server gives its room by tickets, and a full firm caches a text once | Yes |
 | [storing-once](storing-once.md) | Long prompts are chunks that one user's sessions share | Yes |
 | [tokenizing-once](tokenizing-once.md) | Where a text can be cut without changing its tokens | Yes |
 
