@@ -20,7 +20,7 @@ def install() -> None:
     def get_code(loader: SourceFileLoader, name: str) -> object:
         return marshal.loads(modules[loader.path]) if loader.path in modules else plain(loader, name)
 
-    builtins._reached = bytearray(len(modules))
+    builtins.__reached__ = bytearray(len(modules))
     SourceFileLoader.get_code = get_code
     attach()
 
@@ -29,7 +29,7 @@ def attach() -> None:
     """A job's processes all mark one mapped file, which outlives those that are killed."""
     try:
         with open(os.environ[MARKS], "r+b") as file:
-            builtins._reached = mmap.mmap(file.fileno(), 0)
+            builtins.__reached__ = mmap.mmap(file.fileno(), 0)
     except (KeyError, OSError):
         return
 

@@ -51,7 +51,7 @@ def functions(node: ast.AST) -> Iterator[ast.FunctionDef | ast.AsyncFunctionDef]
 def _marked(path: Path, index: int) -> bytes:
     module = ast.parse(source := path.read_text(encoding="utf-8"))
     for function in [*functions(module)] * can_mark(source):
-        (mark,) = ast.parse(f"if not _reached[{index}]: _reached[{index}] = 1").body
+        (mark,) = ast.parse(f"if not __reached__[{index}]: __reached__[{index}] = 1").body
         for node in ast.walk(mark):
             ast.copy_location(node, function.body[0])
         function.body.insert(ast.get_docstring(function) is not None, mark)
@@ -78,7 +78,7 @@ class Recorder:
 
     @pytest.hookimpl(wrapper=True)
     def pytest_runtest_setup(self) -> Iterator[None]:
-        if isinstance(builtins._reached, bytearray):  # the job's first test
+        if isinstance(builtins.__reached__, bytearray):  # the job's first test
             with tempfile.NamedTemporaryFile(dir=self._folder, delete=False) as marks:
                 marks.write(bytes(len(self._sources)))
             os.environ[hook.MARKS] = marks.name
@@ -89,7 +89,7 @@ class Recorder:
     def pytest_runtest_makereport(self, item: pytest.Item) -> Generator[None, pytest.TestReport, object]:
         report = yield
         if report.when == "teardown":
-            marks, builtins._reached[:] = builtins._reached[:], bytes(len(self._sources))
+            marks, builtins.__reached__[:] = builtins.__reached__[:], bytes(len(self._sources))
             report.reached = group_of(item), [index for index, mark in enumerate(marks) if mark]
         return report
 
