@@ -1,6 +1,6 @@
 # Protocol 5
 
-One change for the move from 400 to 3,000 sessions, with no code for older peers. It has late probes, coarse lists and only changes downwards, and leaves room for cells and guided output.
+One change for the move from 400 to 3,000 sessions, with no code for older peers. It has late probes, coarse lists and only changes downwards, and [the messages of cells and guided output](#what-cells-admission-and-guided-output-added).
 
 Figures are **S**imulated, **M**easured or **E**stimated. Unless a table says otherwise, S is `peak` under `large-models` in `lab/sim`, with eight firms of four servers, six coordinators, a window of 16 s and seed 1. Bytes are scaled to 24 firms. Each is one run, and seeds differ by up to 1 token/s.
 
@@ -11,7 +11,6 @@ Version 4 grew by capabilities, so that firms and the operator could upgrade in 
 - **`discover = false` stays**, as a worker's own setting. The link emulator needs it, and so does a firm that allows only the addresses that it lists. The coordinator no longer knows of it.
 - **Readiness.** The running coordinators cannot be changed. But they already name each firm that dials with another version, and a new server dials only once it has loaded and timed its model. So `enbanc status --upgrade` reads that sentence from the old gateway. It shows firms and not servers, since a refused server never says its number, and it cannot show that the model is the roster's.
 - **Rejected:** new coordinators that wait on other ports. Firms would have to open their firewalls for one day, and the first would migrate the store under the old ones.
-- **Left:** `copy_reading_s`. It is infinite outside tests, but some 30 fault tests use it to stage sessions without copies. It goes with the homes, when cells replace those.
 
 Six firms went from 15a38c7f with eight sessions open, behind fronts, a proxy and a balancer. The longest pause was at the operator's restart: 2.9 s, and 6.5 s on crowded cores (M).
 
@@ -118,18 +117,21 @@ At 400 sessions the ingress is not short, so this pays only at a larger load, an
 The exactness study compared 240,000 tokens of three firms with the reference, and none differed.
 Bytes and follow-ups were not measured on real networks, nor on a thin, distant link.
 
-## Room for what comes next
+## What cells, admission and guided output added
 
-Messages are typed structures whose lists and maps cost nothing while empty, so none of this is in the code yet.
+These came later, within the same unreleased version. Each entry has the reasons.
 
-**Cells.**
+| For | On a firm's link | It replaced |
+| --- | --- | --- |
+| [Cells](cells.md) | `Cell`: a table's version, this server's own coordinators and twins, and everyone's address in case its whole cell is lost | `Coordinators` |
+| [Holdings](holdings.md) | A `Stock` in an answer, when what a server holds has changed. Urgencies only for the sessions that it works on | The head's `warm` and `elsewhere` |
+| [Servers that come and go](servers-come-and-go.md) | `Apply` and `Allotted` before `Hello`, and `Leaving` | Numbers picked by the firm, resting links, and the limit of 63 twins |
+| [One table of prefixes](one-table.md) | A ticket in a session's `Terms`, and in `Load` the sessions that lack room | `Lease` and `Claim` |
+| [Guided output](guided-output.md) | A constraint's digest in `Terms`, and its automaton once for each mirror | Nothing |
 
-- *The table* replaces `Coordinators`: a version, and for this server only the coordinators of its cells. A server then dials those, and nobody hears of the whole cluster. `Hello.linked` already says whom it has.
-- *What a server holds* goes up as `Found` does now for a text's bytes, but for its states: tokens by handle or tag, sent when that changes. It replaces the head's `warm` and `elsewhere`, and the guesses from serials.
-- *Servers without fixed numbers.* `Hello.server` goes, and `Welcome` gives the number, from the store, for the `process` that `Hello` already has. Provenance, doubts and sources keep using numbers, which are a byte, and `Linked` has 63 bits. Twins then need each other's addresses from a name that the firm controls, never from a coordinator.
-- Roles and sources are already changes, so a server's work does not grow with sessions that it does not hold. Urgencies still have a byte for every slot, and should follow.
+Only the last can change a token. A root's digest covers all the terms and the seal covers every node's digest, so an answer under another constraint is refused with no new check.
 
-**Guided output.** A constraint's digest becomes one more field of `Terms`. A root's digest covers all the terms, and the seal covers every node's digest, so an answer under another constraint is refused with no new check. The constraint itself travels once for each mirror, as a long text does. It applies before the top K, so coarse and fine lists stay heads of one ranking. A probe has its own asks in the batch, and so no constraint. The digest must also enter the position by which disclosure is counted.
+Two guesses made here beforehand were wrong. The number was to come in `Welcome`, but a server must know it before its `Hello`. And a server was to hear only of its own cells' coordinators, which would strand it if they were all lost.
 
 ## Changed fault tests
 
