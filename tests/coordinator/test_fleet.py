@@ -52,7 +52,7 @@ class Firm:
         )
         self._monkeypatch.setattr(node, "marks_of", lambda _: marks)
         credentials = self.court.issue(Role.FIRM, "a") if own_disk else self.credentials
-        running = Running(node.Worker(config, credentials, Holdings({"m": flat("model-a")}, 1)))
+        running = Running(node.Worker(config, credentials, Holdings({"m": flat("model-a")})))
         self.tasks.append(running.task)
         return running
 

@@ -16,7 +16,7 @@ async def test_a_twin_in_an_overdue_pass_is_silent_and_gives_no_cover(court: Cou
         config = WorkerConfig(
             firm="a", server=number, identity="", models=["m"], coordinators=[court.address]
         )
-        return Worker(config, identity, Holdings({"m": flat("model-a")}, 1))
+        return Worker(config, identity, Holdings({"m": flat("model-a")}))
 
     def states() -> list[str]:
         return [server.state for _, server in sorted(court.links.servers.items())]

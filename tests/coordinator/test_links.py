@@ -101,7 +101,7 @@ async def quickest_s(court: Court, on_prefix=len, **settings) -> float:
     court.panel.engine.expect = lambda _, quickest_s: told.append(quickest_s)
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address], **settings)
     running = asyncio.create_task(
-        Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1)).run(stop)
+        Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model})).run(stop)
     )
     await until(lambda: any(told))
     stop.set()

@@ -85,7 +85,7 @@ async def consortium(court, coordinators):
     jobs = [bench.run() for bench in benches]
     for firm, model in zip(FIRMS, models, strict=True):
         config = WorkerConfig(firm=firm, identity="", models=["m"], coordinators=targets)
-        worker = Worker(config, court.issue(Role.FIRM, firm), Holdings({"m": model}, coordinators))
+        worker = Worker(config, court.issue(Role.FIRM, firm), Holdings({"m": model}))
         jobs.append(worker.run(asyncio.Event()))
     tasks = [asyncio.create_task(job) for job in jobs]
     try:

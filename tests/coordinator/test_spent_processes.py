@@ -98,7 +98,7 @@ async def test_a_coordinator_that_missed_the_whole_dispute_drops_the_process_too
 async def test_a_worker_does_not_outlive_its_dispute_whatever_it_scores(court: Court) -> None:
     standings, vetting = Standings(court.store), Vetting(court.store, court.links)
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
-    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}, 1))
+    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}))
     running = asyncio.create_task(worker.run(asyncio.Event()))
     await until(lambda: court.panel.seats)
     await standings.dispute(SERVER, "it disagreed", 7)
@@ -122,7 +122,7 @@ async def test_a_worker_does_not_outlive_its_dispute_whatever_it_scores(court: C
 async def test_a_twin_that_missed_a_dispute_drops_what_it_took(court: Court, missed: str) -> None:
     standings, vetting = Standings(court.store), Vetting(court.store, court.links)
     config = WorkerConfig(firm="a", server=2, identity="", models=["m"], coordinators=[court.address])
-    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}, 1))
+    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}))
     worker.scorer.exchange.taken, lanes_when_dropped = 1, []
     worker.caches.forget_sessions = lambda: lanes_when_dropped.append(len(worker.routes))
     present = missed == "one that was found elsewhere"
@@ -155,7 +155,7 @@ async def test_a_dispute_outlives_a_restore_of_the_store(court: Court, restarts:
     credentials = court.issue(Role.FIRM, "a")
 
     def start() -> tuple[Worker, asyncio.Task[bool]]:
-        worker = Worker(config, credentials, Holdings({"m": flat("model-a")}, 1))
+        worker = Worker(config, credentials, Holdings({"m": flat("model-a")}))
         return worker, asyncio.create_task(worker.run(asyncio.Event()))
 
     worker, running = start()

@@ -32,7 +32,7 @@ async def test_of_two_folders_with_one_former_fingerprint_the_pinned_one_serves(
         model.formers = [flat("model-a")]
     assert await court.links.trust.pin("a", 0, "model-a", "", "old")
     config = WorkerConfig(firm="a", identity="", models=list(models), coordinators=[court.address])
-    worker, stop = Worker(config, court.issue(Role.FIRM, "a"), Holdings(models, 1)), asyncio.Event()
+    worker, stop = Worker(config, court.issue(Role.FIRM, "a"), Holdings(models)), asyncio.Event()
     running = asyncio.create_task(worker.run(stop))
     try:
         await until(lambda: worker.routes and len(offered(court)) >= 3)

@@ -157,7 +157,7 @@ def test_a_worker_leaves_rows_and_states_with_a_back_end_that_selects(failures, 
     backend = sys.modules["firm_backends"].Selecting
     monkeypatch.setattr(backend, "open_tokens", 4096)
     monkeypatch.setattr(backend, "rows", lambda *_: pytest.fail("it was asked for whole rows"))
-    model = with_bans(Holdings.load([str(tmp_path)], 1)[0].models["echo-1"], (7,))
+    model = with_bans(Holdings.load([str(tmp_path)])[0].models["echo-1"], (7,))
     text, asks = np.array([7, 7, 9], np.int32), np.zeros(1, ASK)
     asks["trunk_size"], asks["k"], asks["top_p"] = 3, 1, UNIT
     assert model.score(Batch(text, asks)).entries[0] >> 16 == 9
@@ -169,7 +169,7 @@ def test_a_worker_leaves_rows_and_states_with_a_back_end_that_selects(failures, 
 def test_a_model_that_a_worker_refuses_fails_the_check(failures, tmp_path):
     failed = failures("Misdescribed")
     with pytest.raises(ConfigError, match="describes itself wrongly"):
-        Holdings.load([str(tmp_path)], 1)
+        Holdings.load([str(tmp_path)])
     assert "describes itself wrongly" in failed["can be offered"]
 
 

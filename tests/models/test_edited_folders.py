@@ -36,7 +36,7 @@ async def test_a_model_keeps_its_fingerprint_and_seat_when_only_conventions_chan
         pin = functools.partial(Trust(store, None).pin, "a", 0)
         for changes in {}, edit:
             add_conventions(folder, **changes)
-            offer = offers_of(load_model(folder), 1)[0]
+            offer = offers_of(load_model(folder))[0]
             known.add(offer.model)
             assert await pin(offer.model, offer.probe, bare_probe=offer.bare_probe)
             assert not await pin(offer.model, "other scores", bare_probe="other scores")
@@ -52,11 +52,11 @@ OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="STOP-56: no
 async def test_a_seat_from_before_the_upgrade_outlasts_an_edit_of_conventions(tmp_path, edit, kept):
     save_tiny(folder := tmp_path / "model", eos_token_id=0 if "ends" in edit else None)
     add_conventions(folder)
-    released = offers_of(load_model(folder), 1)[0 if "ends" in edit else 1]
+    released = offers_of(load_model(folder))[0 if "ends" in edit else 1]
     if not kept:  # It is read-only, or only 0.4 has loaded it.
         (folder / "enbanc-first-vocabulary").unlink()
     add_conventions(folder, **edit)
-    offer = {each.model: each for each in offers_of(load_model(folder), 1)}.get(released.model)
+    offer = {each.model: each for each in offers_of(load_model(folder))}.get(released.model)
     async with await open_store(str(tmp_path / "store.db")) as store:
         pin = functools.partial((trust := Trust(store, None)).pin, "a", 0, released.model)
         await pin(released.probe)

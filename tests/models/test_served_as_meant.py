@@ -112,7 +112,7 @@ def test_an_adapter_whose_weights_follow_the_processor_fails_only_that_check(tmp
     assert [x.name for x in check(tmp_path / "adapter", rehearsals) if not x.passed] == [
         "same on every processor"
     ]
-    assert all("Merge it" in offer.unportable for offer in offers_of(load_model(tmp_path / "adapter"), 1))
+    assert all("Merge it" in offer.unportable for offer in offers_of(load_model(tmp_path / "adapter")))
 
 
 UNKEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-65: nothing keeps its residuals")

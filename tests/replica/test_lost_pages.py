@@ -32,6 +32,7 @@ from tests.store.samples import append, create
 
 pytestmark = pytest.mark.heavy
 
+QUEUE_FIELDS = r'"(place|wait_s|wait_reason)":(?:\d+|"queue")'
 TABLES = "users", "keys", "sessions", "live", "pages", "tombstones", "inventory", "precedents", "scopes"
 
 
@@ -92,7 +93,7 @@ async def populate(rig: Rig) -> tuple[list[Read], list[str]]:
 async def answers(reads: list[Read]) -> list[tuple[int, str]]:
     """An open session that has come back passes through the queue."""
     found = await asyncio.gather(*(answer(*read) for read in reads))
-    found = [(status, re.sub(r'"(place|wait_s)":\d+', r'"\1":null', text)) for status, text in found]
+    found = [(status, re.sub(QUEUE_FIELDS, r'"\1":null', text)) for status, text in found]
     return [(status, text.replace('"state":"queued"', '"state":"running"')) for status, text in found]
 
 

@@ -78,7 +78,7 @@ class Site:
 
     @contextlib.asynccontextmanager
     async def worker(self, *listed: str, **settings: object) -> AsyncIterator[Worker]:
-        worker = Worker(self.config(*listed, **settings), self.credentials, Holdings({"m": flat("m")}, 1))
+        worker = Worker(self.config(*listed, **settings), self.credentials, Holdings({"m": flat("m")}))
         running = asyncio.create_task(worker.run(asyncio.Event()))
         try:
             yield worker

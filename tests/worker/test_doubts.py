@@ -22,7 +22,7 @@ from tests.worker.test_watched import Failing
 
 def server(credentials: Credentials, coordinator: str, model: Failing | None = None) -> node.Worker:
     config = WorkerConfig(firm="a", server=0, identity="", models=["m"], coordinators=[coordinator])
-    return node.Worker(config, credentials, Holdings({"m": model or Failing()}, 1))
+    return node.Worker(config, credentials, Holdings({"m": model or Failing()}))
 
 
 @pytest.mark.parametrize("doubt", ["a failed probe", "a dispute that the store has lost"])

@@ -43,7 +43,7 @@ async def test_a_doubt_reaches_the_twin_in_another_cell(court: Court, monkeypatc
         async def serve(number: int, coordinator: str, model: Failing) -> node.Worker:
             settings = {"identity": "", "models": ["m"], "coordinators": [coordinator], "twins": twins}
             config = WorkerConfig(firm="a", server=number, **settings)
-            worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1))
+            worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}))
             tasks.append(asyncio.create_task(worker.run(asyncio.Event())))
             await until(lambda: worker.routes or worker.notices)
             return worker

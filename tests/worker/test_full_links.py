@@ -16,7 +16,7 @@ async def test_no_pass_starts_until_a_live_coordinator_has_read_the_answers(cour
     """The kernel takes them all at once, as a proxy would, so only the coordinator can tell."""
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
     worker, stop = (
-        Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}, 1)),
+        Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")})),
         asyncio.Event(),
     )
     running = asyncio.create_task(worker.run(stop))

@@ -22,7 +22,7 @@ from tests.engine.rig import MadeUp
 
 async def test_models_follow_the_list_but_one_in_use_is_never_dropped(tmp_path):
     old, new = map(str, build_standins(3).firms[:2])
-    holdings = Holdings({old: load_model(build_standins(3).firms[0])}, 1)
+    holdings = Holdings({old: load_model(build_standins(3).firms[0])})
     [(first, model)] = [(name, weakref.ref(model)) for name, model in holdings.models.items()]
 
     async def held(folders, in_use, now):
@@ -51,7 +51,7 @@ def flat(fingerprint):
 async def test_a_model_is_dropped_only_on_a_coordinators_word(court, monkeypatch):
     monkeypatch.setattr(holdings_module, "_UNUSED_S", 0)
     monkeypatch.setattr(node, "_FOLLOW_S", 0.01)
-    holdings, looks, stop = Holdings({"old": flat("model-a"), "new": flat("model-b")}, 1), [], asyncio.Event()
+    holdings, looks, stop = Holdings({"old": flat("model-a"), "new": flat("model-b")}), [], asyncio.Event()
     court.links.remove(court.panel.id)  # as at a coordinator that has yet to read the store
 
     def listed():
@@ -83,7 +83,7 @@ async def test_a_model_is_dropped_only_on_a_coordinators_word(court, monkeypatch
 def offers(present, *others):
     model = flat(present)
     model.formers = [flat(name) for name in ("model-a", *others)]
-    holdings = Holdings({"folder": model}, 1)
+    holdings = Holdings({"folder": model})
     assert holdings.models["model-a"]._model is model.formers[0]
     return holdings.offers
 
@@ -106,17 +106,17 @@ async def test_an_older_roster_is_served_under_the_former_fingerprint_by_one_mod
 
 
 def test_a_folder_that_does_not_load_stops_a_start_only_if_it_is_the_only_one(tmp_path):
-    holdings, [reason] = Holdings.load([str(tmp_path), str(build_standins(3).firms[0])], 1)
+    holdings, [reason] = Holdings.load([str(tmp_path), str(build_standins(3).firms[0])])
     assert (len(holdings.models), str(tmp_path) in reason) == (1, True)
     with pytest.raises(ConfigError, match=tmp_path.name):
-        Holdings.load([str(tmp_path)], 1)
+        Holdings.load([str(tmp_path)])
 
 
 async def test_no_error_in_reading_the_settings_ends_the_worker():
     def broken():
         raise RecursionError
 
-    await (holdings := Holdings({"m": flat("model-a")}, 1)).follow(broken, set(), 0)
+    await (holdings := Holdings({"m": flat("model-a")})).follow(broken, set(), 0)
     assert list(holdings.models) == ["model-a"]
 
 
@@ -138,7 +138,7 @@ async def test_a_model_that_cannot_be_offered_is_only_a_folder_that_fails(monkey
         return model
 
     monkeypatch.setattr(holdings_module, "load_model", load)
-    holdings, [failure] = Holdings.load(["old", "new"], 1)
+    holdings, [failure] = Holdings.load(["old", "new"])
     assert reason in failure
     await holdings.follow(lambda: ["old", "new"], None, 0)
     assert [offer.model for offer in holdings.offers] == ["old"]
@@ -152,19 +152,19 @@ async def test_an_error_that_no_future_can_carry_is_only_a_folder_that_fails(mon
         return flat(folder.name)
 
     monkeypatch.setattr(holdings_module, "load_model", load)
-    holdings = Holdings({"old": flat("old")}, 1)
+    holdings = Holdings({"old": flat("old")})
     for _ in range(2):
         async with asyncio.timeout(30):
             await holdings.follow(lambda: ["old", "broken", "new"], None, 0)
     assert [offer.model for offer in holdings.offers] == ["old", "new"]
-    assert Holdings.load(["old", "broken"], 1)[1] == [error.__name__]
+    assert Holdings.load(["old", "broken"])[1] == [error.__name__]
 
 
 async def test_only_a_model_that_is_in_use_ends_the_server_by_going_wrong(court, monkeypatch):
     monkeypatch.setattr(node, "_PROBE_S", 0.01)
     used, spare = MadeUp(0), MadeUp(1)
     config = WorkerConfig(firm="a", identity="", models=["spare", "used"], coordinators=[court.address])
-    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"spare": spare, "used": used}, 1))
+    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"spare": spare, "used": used}))
     worker._in_use = lambda: {used.fingerprint}
     spare.probabilities = MadeUp(2).probabilities
     probes = asyncio.create_task(worker._probes())
@@ -177,7 +177,7 @@ async def test_only_a_model_that_is_in_use_ends_the_server_by_going_wrong(court,
 
 async def test_a_process_in_which_a_spare_model_went_wrong_loads_none_and_ends_if_it_is_needed(monkeypatch):
     monkeypatch.setattr(holdings_module, "load_model", lambda folder: flat(folder.name))
-    holdings = Holdings({"used": flat("used"), "spare": flat("spare")}, 1)
+    holdings = Holdings({"used": flat("used"), "spare": flat("spare")})
     assert holdings.withdraw("spare", {"used"})
     for now in range(3):
         await holdings.follow(lambda: ["used", "spare", "copy"], {"used"}, now * 3600)

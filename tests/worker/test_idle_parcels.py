@@ -30,7 +30,7 @@ async def test_a_parcel_that_was_packed_while_idle_leaves_only_after_its_probe(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"])
-    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": flat("m")}, 1))
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": flat("m")}))
     probing, may_end, parcel = threading.Event(), threading.Event(), MagicMock()
     monkeypatch.setattr(worker._pacer, "_prove", lambda _: (probing.set(), may_end.wait(60), Calls())[-1])
     monkeypatch.setattr(worker.twins, "_port", Mock())
@@ -70,7 +70,7 @@ async def test_no_twin_gets_states_from_a_server_that_would_fail_a_longer_probe(
     tmp_path, wrong, packed
 ) -> None:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"])
-    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := WrongLater())}, 1))
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := WrongLater())}))
     own, its = (mirror_of(worker.holdings.models[model.fingerprint], at, 1, 100) for at in range(2))
     giver, taker, line = worker.scorer.exchange, Exchange({0: its}, Tuning()), Mock()
     worker.scorer._mirrors[0], worker.twins.outgoing[1], own.forest.slots["read"] = own, line, 99
@@ -102,7 +102,7 @@ async def test_nothing_is_taken_from_an_accused_twin_or_one_that_has_not_heard(
     tmp_path, accused, heard, taken
 ) -> None:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"], server=3)
-    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}, 1))
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}))
     its, own = (mirror_of(model, at, 1, 100) for at in range(2))
     giver, taker, uplink = Exchange({0: its}, Tuning()), worker.scorer.exchange, Uplink(worker)
     worker.scorer._mirrors[0], worker.routes[0], its.forest.slots["read"] = own, (uplink, 1, "m"), 99
@@ -122,7 +122,7 @@ async def test_nothing_is_taken_from_an_accused_twin_or_one_that_has_not_heard(
 @pytest.mark.parametrize("accused", [1, 2])
 async def test_an_accused_server_gives_nothing_from_a_silent_coordinators_mirror(tmp_path, accused) -> None:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=["127.0.0.1:1"], server=1)
-    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}, 1))
+    worker = Worker(config, Mock(folder=tmp_path), Holdings({"m": (model := Summing())}))
     own, its = (mirror_of(model, at, 1, 100) for at in range(2))
     giver, taker, uplink = worker.scorer.exchange, Exchange({0: its}, Tuning()), Uplink(worker)
     worker.routes[0] = uplink, 1, "m"

@@ -22,7 +22,7 @@ async def test_the_disputed_text_is_read_in_slices_between_passes(court):
     model, uplink, computed = Summing(), Mock(), []
     model.read_tokens = 50
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
-    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1))
+    worker = Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}))
     worker.scorer.next_pass = lambda _: computed.append(model.computed)
     terms = Terms(1, 400, 8, UNIT, key=0, heat=0, reach=0, audit=0)
     summons = Summons(0, model.fingerprint, model.vocabulary.banned, terms, varint.pack(np.full(390, 7)))

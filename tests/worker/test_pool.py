@@ -18,7 +18,7 @@ from tests.worker.pooled import Fixed
 
 def served(model, *, planned=True):
     """Unless the room is `planned`, only the guard at the model's door keeps to it."""
-    holdings = Holdings({"folder": model}, 1)
+    holdings = Holdings({"folder": model})
     rig = Rig((1,), models=[Fixed(0, None)])
     rig.scorers[0] = Scorer(
         max_entries=1000, audits=True, caches=Caches(pool=holdings.pool) if planned else None
@@ -49,7 +49,7 @@ def test_fingerprints_and_bans_share_one_budget():
     model = Fixed(0, 500)
     model.formers = [copy.copy(model)]
     model.formers[0].fingerprint = "former"
-    models = Holdings({"folder": model}, 1).models
+    models = Holdings({"folder": model}).models
     for handle, each in enumerate([*models.values(), with_bans(models["former"], (5,))]):
         each.read(handle, np.ones(200, np.int32))
     assert model.held == {1: 200, 2: 200}
@@ -58,7 +58,7 @@ def test_fingerprints_and_bans_share_one_budget():
 def test_a_former_fingerprint_with_wider_states_keeps_to_its_own_budget():
     model, former = Fixed(0, 1000), Fixed(0, 500)
     model.formers, former.fingerprint, former.state_bytes = [former], "former", 8
-    holdings = Holdings({"folder": model}, 1)
+    holdings = Holdings({"folder": model})
     for each in holdings.models.values():
         for handle in range(3):
             each.read(handle, np.ones(200, np.int32))

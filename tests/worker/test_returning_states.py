@@ -17,7 +17,7 @@ RIGHT = Summing().probabilities(1, TEXT).tolist()
 
 
 def parked():
-    holdings = Holdings({"folder": (model := Summing())}, 1, Limits(50, 1000, 1 << 20))
+    holdings = Holdings({"folder": (model := Summing())}, Limits(50, 1000, 1 << 20))
     served = holdings.models[model.fingerprint]
     for handle in 1, 2:
         served.probabilities(handle, TEXT)

@@ -89,7 +89,7 @@ LOCKED = """
 @pytest.fixture
 def worker(court: Court) -> node.Worker:
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
-    return node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}, 1))
+    return node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": flat("model-a")}))
 
 
 @pytest.mark.parametrize("turns", range(4))

@@ -91,7 +91,7 @@ async def test_a_twin_drops_the_states_of_a_server_that_fails_its_probes(
     def serve(number: int, model: Failing) -> node.Worker:
         settings = {"identity": "", "models": ["m"], "coordinators": [firm.court.address]}
         config = WorkerConfig(firm="a", server=number, twins=firm.addresses[:2], **settings)
-        worker = node.Worker(config, credentials, Holdings({"m": model}, 1))
+        worker = node.Worker(config, credentials, Holdings({"m": model}))
         firm.running.append(Running(worker.twins, asyncio.create_task(worker.run(asyncio.Event()))))
         return worker
 
@@ -117,7 +117,7 @@ async def test_a_doubt_that_one_server_has_heard_reaches_its_twins_and_their_coo
     for number in range(2):
         settings = {"identity": "", "models": ["m"], "coordinators": [firm.court.address]}
         config = WorkerConfig(firm="a", server=number, twins=firm.addresses[:2], **settings)
-        workers.append(worker := node.Worker(config, credentials, Holdings({"m": Failing()}, 1)))
+        workers.append(worker := node.Worker(config, credentials, Holdings({"m": Failing()})))
         firm.running.append(Running(worker.twins, asyncio.create_task(worker.run(asyncio.Event()))))
     await until(lambda: all(each.scorer.exchange.linked for each in workers))
     firm.court.links.on_distrust = distrust = Mock()

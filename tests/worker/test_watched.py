@@ -48,7 +48,7 @@ class Failing(MadeUp):
 @contextlib.asynccontextmanager
 async def serving(court, model):
     config = WorkerConfig(firm="a", identity="", models=["m"], coordinators=[court.address])
-    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1))
+    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}))
     running = asyncio.create_task(worker.run(asyncio.Event()))
     try:
         await until(lambda: court.panel.seats)
@@ -99,7 +99,7 @@ async def test_the_last_lists_of_an_idle_server_are_vouched_for(court):
 @pytest.mark.parametrize("bans", [None, (0, 1, 7)])
 @pytest.mark.parametrize("fully", [False, True])
 def test_a_probe_goes_in_the_next_batch_and_fails_there(bans, fully):
-    holdings = Holdings({"m": (model := Failing(3))}, 1)
+    holdings = Holdings({"m": (model := Failing(3))})
     served, probe = with_bans(holdings.models[model.fingerprint], bans), FULL if fully else SHORT
 
     def one_pass():
@@ -118,7 +118,7 @@ def test_a_probe_goes_in_the_next_batch_and_fails_there(bans, fully):
 
 
 def test_a_probe_that_finds_no_room_in_a_batch_gets_a_call_of_its_own(monkeypatch):
-    holdings = Holdings({"m": (model := Failing(math.inf))}, 1)
+    holdings = Holdings({"m": (model := Failing(math.inf))})
     [served], rows = holdings.models.values(), model.rows
     monkeypatch.setattr(model, "rows", lambda batch: rows(batch) if len(batch.asks) == 1 else 1 / 0)
     for probes in 0, 1:
@@ -143,7 +143,7 @@ class Accelerated(MadeUp):
 
 @pytest.fixture
 def served():
-    [model] = Holdings({"m": Accelerated(0)}, 1).models.values()
+    [model] = Holdings({"m": Accelerated(0)}).models.values()
     return model
 
 

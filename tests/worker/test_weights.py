@@ -23,7 +23,7 @@ def flip(address):
 
 
 def assert_each_flip_shows(model, addresses):
-    holdings = Holdings({"m": model}, 1)
+    holdings = Holdings({"m": model})
     model.probabilities(1, TEXT)
     holdings.check_weights()
     for address in addresses:
@@ -45,7 +45,7 @@ async def test_a_lone_server_whose_weight_has_flipped_ends(court, monkeypatch):
         flat("model-a"),
     )
     model.fixed_arrays = [unread := np.zeros(7, np.uint8)]
-    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}, 1))
+    worker = node.Worker(config, court.issue(Role.FIRM, "a"), Holdings({"m": model}))
     running = asyncio.create_task(worker.run(asyncio.Event()))
     try:
         await until(lambda: court.panel.seats)

@@ -145,7 +145,7 @@ def _report(subject: Path | str, findings: Iterable[Finding]) -> bool:
 
 def load_holdings(settings: WorkerConfig) -> tuple[Holdings, list[str]]:
     limits = Limits(settings.open_tokens, settings.cache_tokens, settings.cache_mib << 20)
-    return Holdings.load(settings.models, len(set(settings.coordinators)), limits)
+    return Holdings.load(settings.models, limits)
 
 
 def build_worker(settings: WorkerConfig, holdings: Holdings, read: Callable[[], WorkerConfig]) -> Worker:

@@ -199,7 +199,7 @@ def check(folder: Path, served: _Served | None = None) -> Iterator[Finding]:
     bench = _Bench(model, tokenizer := load_tokenizer(folder))
     yield (first := _attempt("gives probabilities", bench.establish))
     if first.passed:
-        if not (offered := _attempt("can be offered", lambda: offers_of(model, 1))).passed:
+        if not (offered := _attempt("can be offered", lambda: offers_of(model))).passed:
             yield offered
         yield _predicts(model, tokenizer)
         if tokenizer.chat_format:

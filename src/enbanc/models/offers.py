@@ -7,7 +7,7 @@ from enbanc.models.probe import bare_probe, earlier_probes, probe
 from enbanc.wire.link import Offer
 
 
-def offers_of(model: Model, coordinators: int) -> list[Offer]:
+def offers_of(model: Model) -> list[Offer]:
     """Raises ValueError for an offer on which a coordinator would hang up, with the server's other models."""
     offers = [
         Offer(
@@ -15,7 +15,7 @@ def offers_of(model: Model, coordinators: int) -> list[Offer]:
             each.vocabulary,
             each.context,
             probe(each),
-            None if each.open_tokens is None else each.open_tokens // coordinators,
+            each.open_tokens,
             successor="" if each is model else model.fingerprint,
             bare_probe=bare_probe(each) if each.vocabulary.splitter else "",
             unportable=model.unportable,

@@ -39,9 +39,9 @@ class _Held(NamedTuple):
 
 
 class Holdings:
-    def __init__(self, models: Mapping[str, Model], coordinators: int, limits: Limits = _NO_LIMITS) -> None:
+    def __init__(self, models: Mapping[str, Model], limits: Limits = _NO_LIMITS) -> None:
         """`models` are by folder."""
-        self._coordinators, self._limits = coordinators, limits
+        self._limits = limits
         self._held = {folder: self._hold(model) for folder, model in models.items()}
         self._needed_at: dict[str, float] = {}
         self._failed_at: dict[str, float] = {}
@@ -52,11 +52,9 @@ class Holdings:
         """As in a coordinator's `Notice`."""
 
     @classmethod
-    def load(
-        cls, folders: Sequence[str], coordinators: int, limits: Limits = _NO_LIMITS
-    ) -> tuple[Self, list[str]]:
+    def load(cls, folders: Sequence[str], limits: Limits = _NO_LIMITS) -> tuple[Self, list[str]]:
         """Those that load, and why each other does not. Raises ConfigError if none does."""
-        holdings, reasons = cls({}, coordinators, limits), []
+        holdings, reasons = cls({}, limits), []
         for folder in folders:
             try:
                 holdings._held[folder] = holdings._open(folder)
@@ -172,7 +170,7 @@ class Holdings:
         """Fingerprints whose states have another size have caches of their own, as a second model would."""
         held = _Held([], {}, {}, {}, model.fixed_arrays, digest_of_weights(model.fixed_arrays))
         pools = dict[int, Pool]()
-        for offer in offers_of(model, self._coordinators):
+        for offer in offers_of(model):
             name = offer.model
             held.models[name] = held.watched[name] = each = Watched(model.by_fingerprint()[name], offer.probe)
             if pool := self._limits.pool(each):

@@ -26,7 +26,7 @@ class _Rehearsed(Relay):
     """Every pass has the probe for the last and is followed by an empty one. Exports go through a parcel."""
 
     def __init__(self, model: Model, limits: Limits) -> None:
-        self._holdings = Holdings({"": model}, 1, limits)
+        self._holdings = Holdings({"": model}, limits)
         super().__init__(self._holdings.models[model.fingerprint])
 
     def score(self, batch: Batch) -> Lists:
