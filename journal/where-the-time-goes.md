@@ -1,7 +1,7 @@
 # Where the time of `peak` goes
 
 The aim is 3,000 sessions at the speed that 400 get. Before choosing what to speed up, we measured the main job as it stands, on one machine.
-`enbanc bench` now prints this table with every run ([method](../docs/benchmarks.md#where-the-time-went)).
+`enbanc bench` now prints this table with every run ([method](../docs/benchmarks.md#where-the-time-went)). The newest is [the table at ff680ba1](#the-table-at-ff680ba1).
 
     ./run bench peak --conditions large-models --seed 7101     # and 7102, 7103
 
@@ -168,7 +168,7 @@ Seeds 7201, 7202 and 7203, all with a quiet host.
 - *The slowest sessions* no longer queue. They start 0.04 to 0.2 s later than typical ones, and write 12 to 17% more slowly, with a larger share in rounds. They are also shorter, at 255 to 322 tokens against 350 to 552, so their start counts for more.
 - *The runs with a busy host.* At c54482c2 the host took 4.9% of the processor, and the slowest 1% queued for 6.4 s. At 751ab851 it took 1.1 and 1.4%, and they queued for 0.01 s. That loss is too small to show whether admission still does the same.
 
-## What stands in the way now
+## What stood in the way at 1bd33f60
 
 1. **The fixed time of passes and stalls** is 47% of a server's time, and tokens get 39%. A server runs 15.7 passes a second, whose 20 ms alone come to 31%. The slowest 1% need a quarter more speed to reach 21, and even the median is below that.
 2. **Drafts that lose.** A firm scores 2.1 tokens for each that is written, where the limit counts one.
@@ -178,5 +178,90 @@ Seeds 7201, 7202 and 7203, all with a quiet host.
 
 Bytes are no longer in the way: 3,000 sessions at this speed would fill 35% of the ingress (estimated). Nor are the store and the gateway, at this size.
 
-These figures replace the manual's for this case, which were from `a948a311`, before there were probes: 18.85 (with a busy host), 20.00 and 20.46 for the slowest 1%, and medians of 21.82, 23.11 and 23.14.
-In turn with those, 0.3.0 gave the slowest 1% 14.89 (with a busy host), 15.55 and 15.66. So `peak` is now about a sixth slower than at `a948a311`, though the seeds differ and the two were not run in turn.
+These figures replaced the manual's for this case, which were from `a948a311`, before there were probes: 18.85 (with a busy host), 20.00 and 20.46 for the slowest 1%, and medians of 21.82, 23.11 and 23.14.
+In turn with those, 0.3.0 gave the slowest 1% 14.89 (with a busy host), 15.55 and 15.66. So `peak` was then about a sixth slower than at `a948a311`, though the seeds differ and the two were not run in turn.
+
+## After cells, and with four coordinators
+
+67 commits lie between 5aa885ad and ff680ba1. They bring [cells](cells.md), [placement by holdings](holdings.md), [one budget for a pass](one-budget.md), [admission by costs](admission-by-costs.md)
+and [a cheaper coordinator](cheaper-coordinator.md), which also changed the default from six coordinators to four. Each commit ran with its own default.
+The command, size and kind of machine are as above, and the two ran in turn on a machine that did nothing else. All 300 compared sessions equalled the reference. Every run is here.
+
+| Seed | Commit | Slowest 1% | Median | Total tokens/s | Queued | Bytes a token: up, down | Coordinators' cores for 10,000 tokens/s | Seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7701 | 5aa885ad, six coordinators | 10.58 | 18.53 | 7,196 | 213 | 756, 626 | 5.8 | 188 |
+| 7702 | | 17.43 | 19.96 | 8,026 | 0 | 780, 633 | 5.5 | 1 |
+| 7703 | | 17.30 | 19.54 | 7,854 | 0 | 768, 621 | 5.7 | 1 |
+| 7701 | ff680ba1, four coordinators | 18.87 | 21.43 | 8,615 | 0 | 743, 582 | 3.5 | 1 |
+| 7702 | | 18.71 | 21.34 | 8,559 | 0 | 739, 581 | 3.7 | 1 |
+| 7703 | | 19.03 | 21.39 | 8,562 | 0 | 750, 585 | 3.6 | 1 |
+
+These are the medians of three runs. Each new one is outside the range of the runs before.
+
+| | Change | Floor | At ff680ba1 |
+| --- | --- | --- | --- |
+| Slowest 1% | 17.30 to 18.87, +9% | At least 21 | **Missed** |
+| Median | 19.54 to 21.39, +9% | | |
+| Bytes up | 768 to 743, −3% | At most 800 | Met |
+| Bytes down | 626 to 582, −7% | At most 700 | Met |
+| Coordinators' cores for 10,000 tokens/s | 5.7 to 3.6, −37% | At most 3 | **Missed** |
+
+One figure got worse: the first token's p99 is 1.43 to 1.44 s, against 1.34 and 1.36 s in the two quiet runs before.
+Four servers a firm make one cell, so these runs say nothing of several. [full-size](full-size.md) has those.
+
+## The table, at ff680ba1
+
+Seeds 7701, 7702 and 7703, all with a quiet host.
+
+**Beside the limit,** which is counted as above.
+
+| | Tokens/s a session | Times the limit's time |
+| --- | --- | --- |
+| The limit for any design and drafter | 81; 82; 81 | |
+| **Measured median** | **21.4; 21.3; 21.4** | 3.8 to 3.9 |
+| **Measured slowest 1%** | **18.9; 18.7; 19.0** | 4.3 to 4.4 |
+
+**Phases of a request,** in seconds. Each figure is the mean of 22 or 23 sessions.
+
+| Phase | Typical | Slowest 1% |
+| --- | --- | --- |
+| Accepting and saving it | 0.01 | 0.02; 0.02; 0.01 |
+| The queue | 0.01 at most | 0.01 at most |
+| The firms' reading of the prompt | 0.53; 0.46; 0.48 | 0.63; 0.55; 0.72 |
+| To the first token | 0.76; 0.65; 0.69 | 0.83; 0.74; 0.90 |
+| Writing, for each token | 0.045; 0.045; 0.045 | 0.051; 0.052; 0.051 |
+| Of the whole, waiting for the slower firms | 84%; 83%; 84% | 80%; 81%; 81% |
+| Of the whole, rounds | 7.8%; 7.2%; 8.4% | 9.5%; 7.6%; 8.5% |
+| Of the whole, waiting for a busy coordinator | 5.4%; 6.9%; 5.3% | 6.1%; 7.2%; 5.8% |
+| Of the whole, waiting for the store's disk | 0.1% at most | 0.1% |
+
+**Phases of a token.**
+
+| Half of the firms had answered | 90% had | The last had |
+| --- | --- | --- |
+| 1.6; 1.9; 1.8 ms | 5.5; 6.0; 6.1 ms | 40.5; 40.1; 40.7 ms |
+
+**What the machines did.**
+
+| Machines | Computing | Sending | On disk | Waiting |
+| --- | --- | --- | --- | --- |
+| 96 servers, by their timesheets | 28 to 29% scoring and 15 to 16% reading. **46 to 47% is the fixed time of passes and probes, and stalls** | Their links are 2.1% full upwards and 1.7% downwards | None | 9% for work, and under 1% between passes |
+| Four coordinators | 76 to 79% of a core each, and their drafters 40% | The ingress is 5.1% full | The store's process takes 0.40 core | The rest, for answers |
+| The machine | 71 to 73%. The workers take 16.2 to 16.6 of its 32 cores | | Under 0.1% | 27 to 29% |
+
+**Why the last were last.**
+
+- *The last firm* comes 34 to 35 ms after 90% of them, against 38 ms in the quiet runs of 5aa885ad. These runs did not trace it, and the stalls are still injected.
+- *The slowest sessions* do not queue. They start 0.07 to 0.2 s later than typical ones, and write 11 to 14% more slowly. Their time divides much as a typical session's does, so no one cause marks them.
+  They are shorter, at 283 to 334 tokens against 383 to 519, so their start counts for more.
+- *The run with a busy host* was at 5aa885ad. The host took 2.5% of the processor, the median lost 6%, and the slowest 1% lost 39%, since they queued for 8.8 s.
+  No run of ff680ba1 met a busy host, so these do not show whether admission by costs does better.
+
+## What stands in the way now
+
+1. **The fixed time of passes and stalls** is still 47% of a server's time, and tokens get 44%, up from 40 to 41%. Most of that gain came out of waiting, of which 9% is left. The slowest 1% need 11% more speed to reach 21, which the median now has.
+2. **Drafts that lose.** A firm scores 2.2 tokens for each that is written, where the limit counts one. The drafter guesses 74%.
+3. **Coordinators** must take a sixth less to meet their floor. Four of them cost less than six, but a typical session now waits for its own for 5 to 7% of its time, against 3% in the quiet runs of 5aa885ad.
+   That wait may include the 5 ms between polls, and these runs cannot tell.
+
+Bytes, the store and the gateway are not in the way at this size. At 3,000 sessions [the store and the coordinators are](full-size.md).
