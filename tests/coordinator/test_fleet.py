@@ -204,6 +204,21 @@ async def test_a_dispute_follows_its_server_and_spares_a_newcomer(firm: Firm, en
     await until(lambda: restarted.worker.routes)
 
 
+@pytest.mark.parametrize("is_known_by", ["its settings", "its former number"])
+async def test_a_server_in_dispute_gets_no_clean_number_while_a_neighbour_has_its_own(firm, is_known_by):
+    await firm.accuse(faulty := await firm.start("settings", "host"))
+    await firm.crash(faulty)
+    neighbour = await firm.start("other settings" if is_known_by == "its settings" else "settings", "host")
+    assert (neighbour.worker.number, neighbour.worker.routes) == (0, {})
+    worker = firm.launch("settings", "host").worker
+    worker.former = 0 if is_known_by == "its former number" else None
+    await until(lambda: worker.routes or worker.notices)
+    assert (worker.number, worker.routes) == (None, {})
+    assert "a/0" in "".join(worker.notices.values())
+    await firm.standings.settle(ServerId("a", 0))
+    await until(lambda: worker.routes and neighbour.worker.routes)
+
+
 async def test_a_quick_restart_does_not_outrun_the_news_of_the_crash(firm: Firm, monkeypatch) -> None:
     monkeypatch.setattr(fleet, "_PATIENCE_S", 60.0)
     await firm.accuse(faulty := await firm.start("host"))

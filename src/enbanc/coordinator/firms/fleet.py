@@ -77,7 +77,7 @@ class Fleet:
         self.hurry.set()
 
     async def allot(self, firm: str, applicant: Apply) -> int:
-        """Raises ValueError if the firm has no number left."""
+        """Raises ValueError if the firm has no number left, or if a new one would end a dispute."""
         began = time.monotonic()
         while True:
             async with self._turns[firm]:
@@ -144,6 +144,9 @@ class Fleet:
             number = numbering.choose(applicant, tenures, occupancy, disputed, time.time(), patient=patient)
             if number is None or applicant.process in (old := tenures.get(number, Tenure())).occupants:
                 return number
+            own = None if number in disputed else numbering.displaced(applicant, tenures, disputed)
+            if own is not None:
+                raise ValueError(f"it is in dispute as {firm}/{own}, and another server has that number now")
             if await self._reserve(ServerId(firm, number), old, applicant, is_disputed=number in disputed):
                 return number
 

@@ -707,7 +707,10 @@ class Downlink(Channel[FromWorker]):
             self.send(Allotted(await self._links.fleet.allot(self.identity.name, applicant)))
         except Exception as error:  # It dials again.
             _log.warning("a server waits for a number", firm=self.identity.name, reason=str(error))
-            self.close("it could not be given a number")
+            if isinstance(error, ValueError):
+                self.refuse(str(error))
+            else:
+                self.close("it could not be given a number")
 
     async def _take_number(self, name: ServerId, hello: Hello) -> None:
         links, process, tries = self._links, hello.process, 0

@@ -61,6 +61,18 @@ def choose(
     return min(set(NUMBERS) - held - set(disputed), default=None)
 
 
+def displaced(applicant: Apply, tenures: Mapping[int, Tenure], disputed: Collection[int]) -> int | None:
+    """A number in dispute that was the applicant's, until a neighbour was taken for it while it was away.
+
+    The tenure then has the neighbour's first mark first, and keeps the applicant's further on.
+    """
+    for number in sorted(disputed):
+        earlier = tenures.get(number, Tenure()).marks[1:]
+        if number == applicant.former or any(mark in earlier for mark in applicant.marks[:1]):
+            return number
+    return None
+
+
 def strength(firm: Collection[Tenure], before: float) -> int:
     """How many servers a firm meant to run, less those that have come since a moment."""
     return sum(tenure.presence in ("joined", "lost") and tenure.came_at < before for tenure in firm)
