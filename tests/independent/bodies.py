@@ -102,6 +102,39 @@ def make_contracts(rng: random.Random, count: int, median_tokens: int) -> list[l
     return contracts
 
 
+def make_guided(rng: random.Random, lanes: int, median_tokens: int, mask: bool) -> list[Entry]:
+    """Sessions with constraints. Some share a prompt and a seed, and differ only in those."""
+    duty = {
+        "type": "object",
+        "properties": {
+            "party": {"enum": CLIENTS},
+            "days": {"type": "integer", "minimum": 1, "maximum": 365},
+            "duty": {"type": "string", "maxLength": median_tokens},
+        },
+        "required": ["party", "days", "duty"],
+        "additionalProperties": False,
+    }
+    constraints: list[Entry] = [
+        {"structured_outputs": {"json": duty}},
+        {"structured_outputs": {"json": {"type": "array", "items": duty, "minItems": 2, "maxItems": 4}}},
+        {"structured_outputs": {"regex": "([A-Za-z ]{20,60}, [0-9]{1,3} days; ){3}and no more"}},
+        {"structured_outputs": {"choice": [*DUTIES, *CLIENTS]}},
+        {"bad_words": ["the", "shall", "of"]},
+    ]
+    variations: list[Entry] = [{}, {"top_p": 0.9}, {"reconstruction": "renormalize", "k": 8}]
+    bodies = []
+    for index in range(lanes):
+        body = {
+            "prompt": f"{CLIENTS[0]} and {CLIENTS[1]}. {_clauses(rng, _about(rng, median_tokens, 1))}",
+            "max_tokens": 3 * median_tokens,
+            "seed": rng.randrange(2**53),
+            **variations[index % len(variations)],
+            **({"mask": {"hide": CLIENTS}} if mask and index % 2 else {}),
+        }
+        bodies += [body | constraint for constraint in constraints]
+    return bodies
+
+
 def make_requests(rng: random.Random, count: int, median_tokens: int) -> list[Entry]:
     """Session bodies. Clients share this pool, so that every session can be compared with the reference."""
     variations: list[Entry] = [

@@ -2,13 +2,17 @@
 
 import bisect
 import itertools
+import json
 import math
 import operator
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
+import jsonschema
+
 from tests.independent import episodes
-from tests.independent.record import SETTINGS, Record, reference_request
+from tests.independent.record import SETTINGS, Entry, Record, reference_request
 
 ENDINGS = {"stop": "finished", "length": "finished", "cancelled": "cancelled"}
 STATUSES = {
@@ -108,6 +112,24 @@ def masked_names_reach_only_their_owner(record: Record) -> Iterator[str]:
                 yield f"{last['id']}: the firms got a hidden term"
             elif any(mask["placeholder"] in last["text"] for mask in last["masking"]["masks"]):
                 yield f"{last['id']}: its owner was shown a placeholder"
+
+
+def _fits(text: str, form: Entry) -> bool:
+    if "json" not in form:
+        return bool(re.fullmatch(form["regex"], text)) if "regex" in form else text in form["choice"]
+    try:
+        return jsonschema.Draft202012Validator(form["json"]).is_valid(json.loads(text))
+    except ValueError:
+        return False
+
+
+def guided_text_fits(record: Record) -> Iterator[str]:
+    for session, last in record.last.items():
+        form, text = last["structured_outputs"], last["text"]
+        if form and last["finish_reason"] == "stop" and not _fits(text, form):
+            yield f"{session}: its text does not fit its constraint"
+        if set(last["bad_words"]) & set(re.findall(r"(\w+)\W", text.lower())):
+            yield f"{session}: has a bad word"
 
 
 def _common(a: list[int], b: list[int]) -> int:
@@ -271,6 +293,7 @@ RULES = [
     streams_only_grow,
     output_is_the_references,
     masked_names_reach_only_their_owner,
+    guided_text_fits,
     no_user_reuses_anothers_reading,
     every_token_names_every_firm,
     episodes.nothing_is_written_without_a_firm_or_a_second_disk,

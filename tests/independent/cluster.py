@@ -13,7 +13,10 @@ import psutil
 from enbanc.lab import cluster, processes
 from enbanc.lab.chaos import network
 from enbanc.lab.manifest import Process
+from enbanc.lab.ports import Ports
 from tests.independent.command import PATIENCE_S, Stuck, enbanc, until
+
+_PORTS = Ports()
 
 
 def enter_private_network() -> None:
@@ -44,11 +47,17 @@ class Cluster(cluster.Cluster):
     def servers(self, firm: int) -> list[int]:
         return [node.pid for node in self.nodes("worker") if node.firm == firm]
 
-    @contextlib.contextmanager
-    def twins_cut(self, *ends: str) -> Iterator[None]:
+    def spare_address(self) -> str:
+        return f"127.0.0.1:{_PORTS.reserve()}"
+
+    def twins_cut(self, *ends: str) -> contextlib.AbstractContextManager[None]:
         """Drop the packets to (`dport`) or from (`sport`) the ports at which servers hear their twins."""
         settings = (tomllib.loads(file.read_text()) for file in self.directory.glob("config/firm-*.toml"))
-        ports = ",".join({twin.rpartition(":")[2] for each in settings for twin in each.get("twins", ())})
+        return self.cut_at([twin for each in settings for twin in each.get("twins", ())], *ends)
+
+    @contextlib.contextmanager
+    def cut_at(self, addresses: list[str], *ends: str) -> Iterator[None]:
+        ports = ",".join({address.rpartition(":")[2] for address in addresses})
         rules = "".join(f"tcp {end} {{ {ports} }} drop; " for end in ends)
         network.run("nft", f"table ip twins {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
         yield

@@ -41,6 +41,10 @@ def _send_a_name(seen: Record) -> None:
     last["masking"] = {"prompt": last["prompt"], "masks": []}
 
 
+def _break_a_constraint(seen: Record) -> None:
+    seen.views[-1]["body"].update(structured_outputs={"choice": ["never written"]}, finish_reason="stop")
+
+
 def _borrow_a_cache(seen: Record) -> None:
     for last in seen.last.values():
         last["cached_tokens"] = last["prompt_tokens"] - 1
@@ -112,6 +116,7 @@ FORGERIES: list[Callable[[Record], None]] = [  # one for each rule, in their ord
     _skip_a_token,
     _disagree_with_the_reference,
     _send_a_name,
+    _break_a_constraint,
     _borrow_a_cache,
     _drop_a_firm,
     _write_while_a_firm_is_away,

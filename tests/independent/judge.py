@@ -74,7 +74,7 @@ def report(seen: Record) -> int:
     """Print the verdict, and give the exit status."""
     tokens = sum(len(session["tokens"]) for session in seen.last.values())
     print(*describe(seen), f"{len(seen.last)} sessions, {tokens} tokens", sep="\n")
-    for name in ("masking", "cached_tokens", "frequency_penalty", "presence_penalty"):
+    for name in ("masking", "automaton", "cached_tokens", "frequency_penalty", "presence_penalty"):
         print(f"{sum(bool(session[name]) for session in seen.last.values())} with {name}")
     print(f"{len(seen.heavy())} of the heavy user, {len({s['roster'] for s in seen.last.values()})} rosters")
     print(*_coverage(seen), sep="\n")

@@ -22,6 +22,7 @@ SETTINGS = (
     "presence_penalty",
     "stop_at_clause_end",
 )
+CONSTRAINTS = "structured_outputs", "bad_words", "automaton"
 _EPOCH = time.time() - time.monotonic()
 
 
@@ -43,7 +44,8 @@ def write_lines(file: Path, entries: Iterable[Entry]) -> None:
 def reference_request(session: Entry) -> str:
     """What fixes its text. A masked session's is fixed by the prompt that the firms got."""
     prompt = (session["masking"] or session)["prompt"]
-    return json.dumps({name: session[name] for name in (*SETTINGS, "roster")} | {"prompt": prompt})
+    names = *SETTINGS, "roster", *(name for name in CONSTRAINTS if session[name])
+    return json.dumps({name: session[name] for name in names} | {"prompt": prompt})
 
 
 class Record:

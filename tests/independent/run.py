@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 from enbanc.lab.conditions import load_conditions
+from tests.independent.cell_faults import CellFaults
 from tests.independent.cluster import Cluster, enter_private_network
 from tests.independent.command import until
 from tests.independent.faults import Faults
@@ -30,6 +31,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--servers-per-firm", default="1")
     parser.add_argument("--store-nodes", help="3 or 5")
     parser.add_argument("--cut-twins", action="store_true", help="also cut servers apart; needs nftables")
+    parser.add_argument("--cells", action="store_true", help="also hit cells; needs two or more")
     parser.add_argument("--faults", nargs="+", help="names from faults.py; by default all, shuffled")
     return parser.parse_args(argv)
 
@@ -55,7 +57,7 @@ async def _play(folder: Path, file: Path, options: argparse.Namespace) -> None:
 
 
 async def _inject(cluster: Cluster, users: Users, options: argparse.Namespace) -> None:
-    faults, client = Faults(cluster, users, options), users.client
+    faults, client = (CellFaults if options.cells else Faults)(cluster, users, options), users.client
     by_name = faults.by_name()
     await faults.recovered()
     await faults.keep_old_disks()

@@ -13,6 +13,7 @@ from tests.independent.bodies import (
     Visit,
     make_bulk,
     make_contracts,
+    make_guided,
     make_requests,
     make_templates,
     make_visits,
@@ -196,6 +197,9 @@ async def at_work(
         contracts = make_contracts(client.rng, load.contracts, load.tokens)
         for lane in range(load.contracts):
             client.spawn(users.negotiator(keys[lane % len(keys)], contracts))
+        guided = make_guided(client.rng, load.guided, load.tokens, load.mask)
+        for lane in range(load.guided):
+            client.spawn(users.lawyer(keys[-1 - lane % len(keys)], guided))
         clerk = (await client.add_user("Clerk"))["key"]
         if load.batch:
             client.spawn(users.clerk(clerk, load.batch))

@@ -27,6 +27,7 @@ def add_load(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tokens", type=int, default=300, help="the median length of prompts and outputs")
     parser.add_argument("--heavy", type=int, default=0, help="further lanes, all of one user's long prompts")
     parser.add_argument("--contracts", type=int, default=0, help="further lanes, which send whole contracts")
+    parser.add_argument("--guided", type=int, default=0, help="further lanes, whose texts have constraints")
     parser.add_argument("--batch", type=int, default=0, help="keep a batch of this many lines running")
     parser.add_argument("--mask", action="store_true", help="mask some prompts; gateways need the model")
     parser.add_argument("--seed", type=int, default=0)
