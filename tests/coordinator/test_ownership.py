@@ -27,7 +27,7 @@ class Node:
         self.deaf_to: set[str] = set()
         self.starved = self.lag_s = self.pace_s = self.store_s = 0.0
         self.draining = self.after_gap = False
-        self.loaded = True
+        self.loaded, self.cell = True, 0
 
     def probe(self, now: float) -> None:
         self.echoes = self.echoes | dict.fromkeys(self.echoes.keys() - self.deaf_to, now)
@@ -63,14 +63,15 @@ class Bench:
     def _round(self, name: str, node: Node) -> None:
         node.probe(self.now)
         beats = self.registry[name].beats + 1 if name in self.registry else 1
-        note = replace(node.diagnosis.note(node.vitals, self.now), address=name).encode()
+        note = replace(node.diagnosis.note(node.vitals, self.now), address=name, cell=node.cell).encode()
         self.registry[name] = Coordinator(name, "", node.draining, beats, note)
         leases = [Lease(session, owner, 0, "roster") for session, owner in self.owners.items()]
         others = node.succession.observe(
             list(self.registry.values()), after_gap=node.after_gap, store_s=node.store_s
         )
         node.after_gap = False
-        node.diagnosis.review(node.vitals, others, {"roster"} if name in self.owners.values() else set())
+        owned = {"roster"} if name in self.owners.values() else set()
+        node.diagnosis.review(node.vitals, others, owned, node.cell)
         for lease, reason in node.succession.claims(leases):
             self.owners[lease.session] = name
             self.moved[reason] += 1
@@ -203,6 +204,19 @@ def test_a_witness_counts_although_its_heartbeats_fall_now_before_ours_and_now_a
     bench.deafen("a", "north")
     for order in ["ab", "ba"] * CUT_ROUNDS:
         bench.rounds(order, 1)
+    assert bench.moved == {"cut_off": SESSIONS}
+
+
+@pytest.mark.parametrize("cell", [0, 1])
+def test_a_busy_witness_that_vouches_in_two_rounds_of_three_is_enough_in_any_cell(cell: int) -> None:
+    bench = Bench("ab")
+    bench["b"].cell = cell
+    bench.deafen("a", "north")
+    for _ in range(LONG):
+        bench.deafen("b", "north")
+        bench.rounds("ab", 2)  # Its last echo still vouches in the first.
+        bench.deafen("b")
+        bench.rounds("ab", 1)
     assert bench.moved == {"cut_off": SESSIONS}
 
 

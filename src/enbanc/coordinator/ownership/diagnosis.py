@@ -27,7 +27,7 @@ _SLOWER, _LAGGARD, _SLIGHT_LAG_S = 1.25, 2.0, 0.02
 """Or else its pace and its lag are these multiples of the others' medians, and its lag is not slight."""
 CUT_ROUNDS = 4
 _FAR_WITNESS = 0.375
-"""What a round counts for if only other cells hear the firm. The table lends us servers before the verdict,
+"""What another cell's word counts for, either way. The table lends us servers before the verdict,
 and one firm's reading costs less than a move, for which every firm reads."""
 SLOW_ROUNDS = 6
 OUTPACED_ROUNDS = 20
@@ -138,15 +138,14 @@ class Diagnosis:
                 if vitals.polled_at - echoed_at >= _LATE_S + LAGS_ALLOWED * lag_s:
                     far = 0 if "/" in firm else _FAR_WITNESS  # Other cells have other servers.
                     gains: dict[str | None, float] = {
-                        note.address: gain
+                        note.address: weight if note.rosters[roster].hears(firm) else -weight
                         for note in others
-                        if roster in note.rosters and note.rosters[roster].hears(firm)
-                        if (gain := 1 if note.cell == cell else far)
+                        if roster in note.rosters and (weight := 1 if note.cell == cell else far)
                     }
                     tallies = before.get((roster, firm), {None: 0})
                     self._witnesses[roster, firm] = {
                         name: _bounded(tallies.get(name, tallies[None]) + gains.get(name, -1))
-                        for name in tallies.keys() | gains.keys()
+                        for name in tallies.keys() | {name for name, gain in gains.items() if gain > 0}
                     }
         self._missed = {key: max(tallies.values()) for key, tallies in self._witnesses.items()}
 
