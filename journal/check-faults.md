@@ -92,7 +92,7 @@ Two tests of damaged stores were failing on PostgreSQL:
 
 ## What is left of LEAK-23
 
-[The rule for everybody](rules-after-a-restore.md) leaves two cases. Each has a row in the README, and a test that is expected to fail.
+[The rule for everybody](rules-after-a-restore.md) leaves two cases. Each has a row in [the known issues](../docs/known-issues.md), and a test that is expected to fail.
 
 **A waiting session that a lost rule or Hide had failed.** Failing every session with no token, after any restore that is not from the old store, is a change of two lines. It was tried, and not kept. It fails every confirmed session in the queue and each batch's waiting lines, where the manual promises that open sessions carry on, and two tests of restores failed for that. Holding them until `enbanc users mask --repeated` would keep both promises. That needs a new state in admission and in takeovers, and is untried.
 
