@@ -94,12 +94,16 @@ def test_a_user_with_many_sessions_is_told_of_those_who_will_pass_her(arrivals_s
     hers = [model.submit("busy") for _ in range(50)]
     assert not any(job.promised_s for job in hers[5:])
     told: dict[float, float] = {}
+    first = None
     while hers[-1].began is None:
+        if not first and (position := model.gate.position(hers[20].row.id)) and position.wait_s:
+            first = model.now, position.wait_s
         if (position := model.gate.position(hers[-1].row.id)) and position.wait_s:
             told[model.now] = position.wait_s
         model.run(1, arrivals_s, here=here)
     errors = [told_s / (hers[-1].began - at) for at, told_s in told.items() if at < hers[-1].began - 60]
-    assert min(told) < hers[-1].came + 40
+    assert max(min(told), first[0]) < hers[-1].came + 40
+    assert 1 / 2 < first[1] / (hers[20].began - first[0]) < 2
     assert_mostly_right(errors)
 
 
@@ -155,7 +159,14 @@ def test_the_wait_in_a_small_clusters_first_overload_is_as_promised() -> None:
     assert_waits(model, last, first_told(model, last))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-89: too few have started to tell")
 def test_refusals_in_a_small_clusters_first_overload_go_by_the_real_wait() -> None:
+    model, _ = first_overload()
+    late = model.submit(prompt=10, length=400)
+    assert_waits(model, late, model.gate.prospect(replace(late.row, user="new", owner="c"))[1])
+
+
+def test_they_do_once_a_wait_can_be_told() -> None:
     model, last = first_overload()
     first_told(model, last)
     late = model.submit(prompt=10, length=400)
@@ -265,7 +276,8 @@ def test_shorter_contracts_that_never_stop_coming_do_not_starve_the_longest() ->
         model.submit(prompt=round(4096 * 16 ** model.random.random()))
         longest = model.submit(prompt=128_000) if second == 40 else longest
         model.run(1, 1)
-    assert 10 < longest.began - longest.came < 120
+    assert longest.promised_s > 10
+    assert 10 < longest.began - longest.came < min(120, 4 * longest.promised_s)
 
 
 def test_bulk_work_fills_an_idle_cluster_and_gives_way_to_one_lawyer_at_the_next_review() -> None:

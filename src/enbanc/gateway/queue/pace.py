@@ -10,7 +10,8 @@ _LEAST_STARTS, _LEAST_S = 8, 3.0
 """No wait is told from fewer starts, or from those of a shorter time."""
 _FEW, _MANY = 4, 16
 """Behind more than a few of her own sessions or of her firm's, their own starts count too. No wait is told
-without those if they are many, or a quarter of all that are ahead."""
+without those if they are many, or a quarter of all that are ahead. Behind more than a few of her
+own, it takes at least one of the two."""
 _OVERDUE, _STANDING_S = 5, 5.0
 """Nor is one told once the line has stood for this multiple of the time for a place, and for so long."""
 
@@ -37,10 +38,10 @@ class Pace:
         waits_s = [place * place_s]
         for who, own, ahead in zip(self._who, turn[:2], turn[2:], strict=True):
             if ahead > _FEW and (apart_s := self._apart_s(self._times[who == own])):
-                waits_s.append(ahead * apart_s)
+                waits_s.append((ahead + 1) * apart_s)
             elif ahead > max(_FEW, min(place / 4, _MANY)):
                 return None
-        return max(waits_s)
+        return max(waits_s) if len(waits_s) > 1 or turn.own <= _FEW else None
 
     def _apart_s(self, times: F64) -> float | None:
         """Those that came first, perhaps many at once, only begin the time."""
