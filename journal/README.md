@@ -236,6 +236,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [check-models](check-models.md) | Thoughts, votes and lasting disputes under neighbouring inputs, which found a leak and three regressions |
 | [check-names](check-names.md) | Hides, names and the name search under neighbouring inputs, which found two leaks and a regression |
 | [check-faults](check-faults.md) | Late probes and coarse lists under faults, and a verdict on each changed fault test |
+| [check-redesigned-tests](check-redesigned-tests.md) | A verdict on each test that cells, holdings, feeds, one table and admission by costs changed, which found two regressions and an open bug |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release |
 | [deployment](deployment.md) | What went wrong in following the deployment guide |
 

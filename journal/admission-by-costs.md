@@ -1,6 +1,6 @@
 # Admission by costs
 
-**A cell takes a session while its seats, its reading and its memory fit, by costs that admission cannot change** ([the rule](../docs/overload.md#who-starts)). This closes STOP-41, WRONG-78 and WRONG-89, and the page's part of OTHER-67.
+**A cell takes a session while its seats, its reading and its memory fit, by costs that admission cannot change** ([the rule](../docs/overload.md#who-starts)). This closes STOP-41, WRONG-78, [most of WRONG-89](check-redesigned-tests.md#regressions-and-open-bugs), and the page's part of OTHER-67.
 
 ## The problem
 

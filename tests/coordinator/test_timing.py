@@ -85,3 +85,15 @@ async def test_a_servers_silence_counts(court: Court) -> None:
     keeper = Timekeeper(court.store, court.links, Mock(gateways=lambda _: []), Mock(held=[]), None, None)
     keeper._sample(time.monotonic() + 3600, 0, Cause.ROUNDS)
     assert "a/0" in keeper.spent.mute
+
+
+async def test_a_report_of_a_long_pass_reaches_the_engine(court: Court, monkeypatch) -> None:
+    """Nothing else keeps a server that reads for another coordinator from being taken for frozen."""
+    server = await court.join(HELLO)
+    await until(lambda: court.panel.seats)
+    monkeypatch.setattr(court.panel.engine, "overhear", overhear := Mock())
+    began = time.monotonic()
+    for in_long_pass in False, True:
+        server.send(ServerReport(in_long_pass=in_long_pass))
+    await until(lambda: overhear.call_count == 2)
+    assert [call.args[3] >= began for call in overhear.call_args_list] == [False, True]

@@ -100,7 +100,7 @@ def test_many_questions_on_one_contract_spread_over_the_cell_and_it_is_read_once
     began = firm.now
     while [scorer.homes for scorer in firm.scorers[:6]] != [4] * 6:
         firm.rounds(1)
-        assert firm.now < began + 6
+        assert firm.now < began + 4
     assert len(firm.rounds(5)) == 24
     assert sum(firm.reads) < 2.2 * SIZE  # The second reading is of the session that is checked.
 

@@ -12,8 +12,13 @@ from enbanc.worker.budget import Budget
 from enbanc.worker.scorer import Scorer
 from tests.engine.rig import Rig
 from tests.engine.test_copies import PROMPT, Busy
-from tests.engine.test_homes import NO_COPIES, held, omit
+from tests.engine.test_homes import LONG, NO_COPIES, held, omit
 from tests.engine.test_room import Roomy, begin, limited, play, running, sizes_at
+
+
+def unread_at(rig):
+    """What each of the first firm's servers has yet to read."""
+    return rig.engine._dispatch.seating.tally()[2, 0]
 
 
 def without_reading(monkeypatch, rig, link, least=5):
@@ -219,22 +224,27 @@ def test_a_stall_of_a_server_that_is_reading_a_lost_ones_sessions_adds_nothing_t
     timed(monkeypatch, rig, 2, 0.1)
     rig.engine.detach(0)
     rig.rounds(3, without=[0])
-    before = held(rig, 2)
+    before, unread = held(rig, 2), unread_at(rig).sum()
     rig.rounds(26, without=[0, 1])
     assert held(rig, 2) <= before
+    assert unread_at(rig).sum() == unread > 0
 
 
 def test_copies_for_a_false_alarm_go_as_soon_as_the_home_answers_though_it_has_others_to_read(monkeypatch):
     rig = Busy(3, 24, max_tokens=390, tuning=NO_COPIES)
     rig.rounds(30)
     own = held(rig, 1)
+    without_reading(monkeypatch, rig, 1, 100)  # It does read what was written while it was away.
+    for seed in range(6):
+        rig.engine.open(f"long {seed}", LONG, 0, Settings(seed=seed, max_tokens=200), rig.now)
+    rig.rounds(2)
     rig.rounds(26, without=[1])
     assert own & held(rig, 2)
-    without_reading(monkeypatch, rig, 1, 100)  # It does read what was written while it was away.
     rig.engine.detach(0)
     rig.rounds(8, without=[0])
     assert not own & held(rig, 2)
     assert own <= held(rig, 1), "its sessions have ended"
+    assert rig.scorers[1]._mirrors[0].demands().unread.max() >= 100, "it has nothing to read"
 
 
 def test_a_server_that_says_it_is_in_a_long_pass_is_taken_for_frozen_only_once_it_falls_silent(monkeypatch):

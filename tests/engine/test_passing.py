@@ -216,6 +216,18 @@ def test_a_coordinator_that_hangs_keeps_only_the_room_that_nobody_wants():
     assert first.written["first"] == first.expected(*asked)
 
 
+def test_a_roster_that_lacks_a_firm_keeps_only_the_room_that_nobody_wants():
+    first, second = (lanes := Lanes(2)).rigs
+    begin(first, "first", 1500, user=1)
+    lanes.play(10)
+    first.engine.note_stuck(stuck=True)
+    lanes.play(10)
+    assert not first.engine.lacking_room()
+    begin(second, "second", 1500, 20, user=2)
+    lanes.play(30)
+    assert len(second.written["second"]) == 20
+
+
 def test_a_faulty_servers_last_turn_cannot_spoil_the_work_of_the_others():
     rig = limited(WHOLE, WHOLE, weights=(1, 1))
     rig.engine.overhear(0, Load(last_turn=LAST_TURN))

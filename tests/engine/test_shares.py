@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from enbanc.coordinator.placement.homes import CHECK_EVERY
-from enbanc.forest.work import Tagged, Work
+from enbanc.forest.work import DRAFTS, Tagged, Work
 from enbanc.tuning import Tuning
 from enbanc.wire.link import Load
 from enbanc.wire.reuse import handle_of
-from tests.engine.rig import Rig
+from tests.engine.rig import STEP_S, Rig
 from tests.engine.test_copies import PROMPT
 from tests.engine.test_homes import NO_COPIES, counts, held, start
 
@@ -117,3 +117,30 @@ def test_every_firm_checks_one_session_in_a_hundred():
         rig.engine.close(str(seed))
         rig.run(steps=1)
     assert checks.tolist() == [2] * 7
+
+
+def test_a_session_leaves_the_shares_only_at_a_firm_whose_server_there_is_full():
+    rig = Rig((1, 1), servers=4, tuning=NO_COPIES)
+    rig.engine.assign(only(0))
+    rig.engine.limit(4, len(PROMPT) + DRAFTS)
+    start(rig, range(2))
+    rig.step()
+    homes = counts(rig)
+    assert (homes[:5], sum(homes[5:])) == ([2, 0, 0, 0, 1], 1)
+
+
+def test_sessions_leave_the_shares_at_a_firm_whose_server_there_is_slow(monkeypatch):
+    rig = Rig((1,), servers=4, tuning=NO_COPIES)
+    monkeypatch.setattr("enbanc.worker.meter.Meter.record", lambda *_: None)
+    for link, scorer in enumerate(rig.scorers):
+        scorer.batcher.meter.token_s, scorer.batcher.meter.is_sure = 20e-6 if link else 60e-6, True
+    rig.engine.assign(only(0)[:1])
+    start(rig, range(50), length=390)
+    for _ in range(round(3 / STEP_S)):
+        rig.step()
+        for link, scorer in enumerate(rig.scorers):
+            rig.score(link)
+            rig.deliver(link)
+            rig.engine.overhear(link, scorer.load)
+    slow, *others = counts(rig)
+    assert slow + sum(others) == 50 and slow < min(others)

@@ -78,8 +78,6 @@ class Crowded(World):
             Status(x.name, 0, {}, {}, {}, {}, queue=x.sessions.queue(), costs=self._feeds.costs)
             for x in self.coordinators
         ]
-        entries = [entry for each in self.coordinators for entry in each.engine.states.entries.values()]
-        self.seen["out of time"] += any(x.began_with > len(x.arrival.prefix) for x in entries)
 
     def review(self, gateway: Admission) -> None:
         with mock.patch.object(admission, "time", SimpleNamespace(monotonic=lambda: self.now)):

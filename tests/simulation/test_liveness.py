@@ -1,11 +1,13 @@
 """With the shipped admission, little room and long prompts, every session ends once the faults do."""
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
 
 from enbanc.coordinator.placement import admission, room
+from enbanc.coordinator.placement.states import Entry
 from enbanc.forest.work import DRAFTS
 from tests.oracle import toys
 from tests.simulation.crowded import Crowded
@@ -35,6 +37,13 @@ def crowded_storm(seed: int) -> Counter[str]:
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("first", range(0, 2 * SHARD, SHARD))
-def test_every_session_ends_right_once_the_faults_end(first: int) -> None:
-    seen = sum(map(crowded_storm, range(first, first + SHARD)), Counter[str]())
+def test_every_session_ends_right_once_the_faults_end(first: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    turns, is_over = Counter[str](), admission._is_over
+
+    def counted(entry: Entry, now: float) -> bool:
+        turns["out of time"] += is_over(entry, now) and not is_over(entry, -math.inf)
+        return is_over(entry, now)
+
+    monkeypatch.setattr(admission, "_is_over", counted)
+    seen = sum(map(crowded_storm, range(first, first + SHARD)), Counter[str]()) + turns
     assert {"queued", "waited for room", "out of time", "kept out"} <= seen.keys()

@@ -34,7 +34,7 @@ def bits(model):
 
 for folder in sys.argv[1:]:
     names = (model := load_model(pathlib.Path(folder))).by_fingerprint()
-    offers = offers_of(model)
+    offers = offers_of(model, *[1] * (offers_of.__code__.co_argcount - 1))  # A release has one more.
     print(*(f"{x.model}/{x.context}/{x.probe}/{x.open_tokens}/{bits(names[x.model])}" for x in offers))
 """
 

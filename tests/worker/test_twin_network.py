@@ -191,6 +191,15 @@ async def test_a_twin_is_found_where_another_used_to_be(firm: Firm) -> None:
     await until(lambda: linked(own) == {8})
 
 
+async def test_a_list_that_lacks_this_servers_own_address_is_named(firm: Firm, capsys) -> None:
+    (host, port), printed = firm.addresses[0].split(":"), []
+    async with await asyncio.start_server(lambda _, writer: writer.close(), host, port):
+        firm.start(1, addresses=firm.addresses[:1])
+        await until(
+            lambda: printed.append("".join(capsys.readouterr())) or "is this machine's" in "".join(printed)
+        )
+
+
 async def test_a_failed_dial_names_a_twin_and_no_coordinator(firm: Firm, capsys) -> None:
     host, port = firm.addresses[1].split(":")
     async with await asyncio.start_server(lambda _, writer: writer.close(), host, port):

@@ -23,4 +23,4 @@
 
 **Cost.** None was measured.
 
-**Closed** by [admission by costs](../../admission-by-costs.md), which replaced all of the above.
+[Admission by costs](../../admission-by-costs.md) replaced all of the above. Refusals are now right once a wait can be told, and [still come late before that](../../check-redesigned-tests.md#regressions-and-open-bugs).

@@ -7,6 +7,7 @@ import docx
 from playwright.async_api import Page, expect
 
 from enbanc.client import Client
+from enbanc.gateway.queue.pace import Pace
 from enbanc.lab.cluster import Cluster
 from enbanc.lab.conditions import Conditions, Firm
 from enbanc.wire.feed import Queued
@@ -69,11 +70,13 @@ async def test_a_waiting_lawyer_sees_her_place_until_the_first_word(page: Page, 
     await expect(page.locator("#draft-notice")).not_to_contain_text("queue")
 
 
-async def test_a_lawyer_in_the_queue_can_reload_and_stop(page: Page, rig: Rig) -> None:
+async def test_a_lawyer_in_the_queue_can_reload_and_stop(page: Page, rig: Rig, monkeypatch) -> None:
     await sign_in(page, await rig.only_gateway(max_sessions=1, heartbeat_s=0.2), rig.user.key)
     _, ahead = await rig.user.create(), await rig.user.create()
     await start(page, "The Licensee ")
     await expect(page.locator("#draft-notice")).to_contain_text("busy. This draft is number 2 in the queue.")
+    monkeypatch.setattr(Pace, "wait_s", lambda *_: 120.0)
+    await expect(page.locator("#draft-notice")).to_contain_text("number 2 in the queue, and should start in")
     await page.reload()
     await expect(page.locator("#draft-state")).to_have_text("Queued")
     await rig.user.call("POST", f"/v1/sessions/{ahead}/cancel")
