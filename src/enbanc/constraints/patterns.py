@@ -1,4 +1,8 @@
-"""Regular expressions as languages. Python parses them, and classes mean what they do in JSON Schema."""
+r"""Regular expressions as languages.
+
+Python parses them. It and JavaScript differ over `\d`, `\w`, `\s`, `.` and `$`, and a user may check with
+either. So a text matches only if it does in both, and fails to match only if it does in neither.
+"""
 
 import functools
 import re
@@ -30,11 +34,14 @@ _REFUSED = {
 }
 _NAMED_GROUP = re.compile(r"(?<!\\)\(\?<(?=\w+>)")
 """As JavaScript spells one."""
+_POSIX_CLASS = re.compile(r"\[:\^?[a-z]{4,6}:\]")
 
 
 @functools.lru_cache(maxsize=1024)
-def matching(pattern: str, *, search: bool = False) -> Language:
-    """The texts that it matches whole or, with `search`, anywhere."""
+def matching(pattern: str, *, search: bool = False, loosely: bool = False) -> Language:
+    """The texts that it matches whole or, with `search`, anywhere. `loosely`, one dialect is enough."""
+    if posix := _POSIX_CLASS.search(pattern):
+        raise Unsupported(f"{posix[0]} is not supported")
     try:
         with warnings.catch_warnings(action="ignore"):
             parsed = _parser.parse(_NAMED_GROUP.sub("(?P<", pattern))
@@ -44,9 +51,10 @@ def matching(pattern: str, *, search: bool = False) -> Language:
     at = int(bool(items) and items[0][0] is op.AT and items[0][1] in _STARTS)
     while (at or not search) and at < len(items) and items[at][0] in _LOOKS and items[at][1][0] > 0:
         kind, (_, ahead) = items.pop(at)
-        seen = _Machine(ahead, flags, anywhere=False, open_end=True).language()
+        is_loose = loosely == (kind is op.ASSERT)
+        seen = _Machine(ahead, flags, anywhere=False, open_end=True, loosely=is_loose).language()
         language = language.both(seen) if kind is op.ASSERT else language.without(seen)
-    return language.both(_Machine(items, flags, anywhere=search, open_end=search).language())
+    return language.both(_Machine(items, flags, anywhere=search, open_end=search, loosely=loosely).language())
 
 
 def _others(ranges: _Ranges) -> _Ranges:
@@ -54,21 +62,32 @@ def _others(ranges: _Ranges) -> _Ranges:
     return [(first, last) for first, last, covering in split(moves) if True not in covering]
 
 
-def _members(items: _Parsed) -> _Ranges:
-    ranges: list[tuple[int, int]] = []
-    for kind, value in items:
-        if kind is op.CATEGORY:
-            own = _CLASSES[value.name.rpartition("_")[2]]
-            ranges += _others(own) if "_NOT_" in value.name else own
-        elif kind is not op.NEGATE:
-            ranges.append(value if kind is op.RANGE else (value, value))
-    return _others(ranges) if items[0][0] is op.NEGATE else ranges
+@functools.cache
+def _in_python(name: str) -> _Ranges:
+    runs = re.finditer(rf"\{name[0].lower()}+", "".join(map(chr, range(LAST_CHARACTER + 1))))
+    return [(run.start(), run.end() - 1) for run in runs]
+
+
+@functools.lru_cache(maxsize=1024)
+def _members(items: _Parsed, *, loosely: bool) -> _Ranges:
+    moves: list[tuple[int, int, object]] = []
+    for dialect in _CLASSES.__getitem__, _in_python:
+        ranges: list[tuple[int, int]] = []
+        for kind, value in items:
+            if kind is op.CATEGORY:
+                own = dialect(value.name.rpartition("_")[2])
+                ranges += _others(own) if "_NOT_" in value.name else own
+            elif kind is not op.NEGATE:
+                ranges.append(value if kind is op.RANGE else (value, value))
+        moves += [(*each, dialect) for each in (_others(ranges) if items[0][0] is op.NEGATE else ranges)]
+    return _others(_others([(a, b) for a, b, dialects in split(moves) if loosely or len(dialects) == 2]))
 
 
 class _Machine:
     """Thompson's automaton for a parsed expression."""
 
-    def __init__(self, items: _Parsed, flags: int, *, anywhere: bool, open_end: bool) -> None:
+    def __init__(self, items: _Parsed, flags: int, *, anywhere: bool, open_end: bool, loosely: bool) -> None:
+        self._is_loose = loosely
         self._moves: list[list[tuple[int, int, int]]] = []
         self._leaps: list[list[tuple[int, Any]]] = []
         """For each state, those that it reaches with no character, each with any anchor that must hold."""
@@ -130,13 +149,19 @@ class _Machine:
         if kind in (op.MAX_REPEAT, op.MIN_REPEAT):
             return self._repeat(value[0], value[1], value[2], flags, state)
         if kind is op.AT and value in _STARTS + _ENDS:
+            if self._is_loose and value is op.AT_END:  # To Python it also comes before a last line feed.
+                state = self._leap(state, self._item(op.LITERAL, ord("\n"), flags, state))
             return self._leap(state, anchor=value)
         if kind in (op.LITERAL, op.NOT_LITERAL):
             ranges = [(value, value)] if kind is op.LITERAL else _others([(value, value)])
         elif kind is op.ANY:
-            ranges = _EVERYTHING if flags & re.DOTALL else _others(_LINE_ENDS)
+            ranges = (
+                _EVERYTHING
+                if flags & re.DOTALL
+                else _others(_LINE_ENDS[:1] if self._is_loose else _LINE_ENDS)
+            )
         elif kind is op.IN:
-            ranges = _members(value)
+            ranges = _members(tuple(value), loosely=self._is_loose)
         else:
             raise Unsupported(f"{_REFUSED.get(kind, kind.name.lower().replace('_', ' '))} is not supported")
         target = self._new()
@@ -158,17 +183,33 @@ _LETTER = "0-9A-Za-z\xc0-\xd6\xd8-\xf6\xf8-\u052f"
 """Of the scripts that put spaces between words: Latin, Greek and Cyrillic."""
 
 
-def avoiding(words: Sequence[str]) -> Language:
-    """The texts with none of these as a whole word. A small letter stands for its capital too."""
-    edges: dict[tuple[bool, bool], list[str]] = {}
+def endings_after(text: str, words: Sequence[str]) -> tuple[str, ...]:
+    """The rest of each word that the text's last characters have begun."""
+    endings, last = [], text[-1:].lower()
     for word in words:
+        for size in (
+            at for at, each in enumerate(word[: min(len(text), len(word) - 1)], 1) if each.lower() == last
+        ):
+            is_begun = all(own in (each, each.upper()) for own, each in zip(text[-size:], word, strict=False))
+            if is_begun and not re.fullmatch(f"[{_LETTER}]{{2}}", text[-size - 1 : -size] + word[0]):
+                endings.append(word[size:])
+    return tuple(endings)
+
+
+def avoiding(words: Sequence[str], endings: Sequence[str] = ()) -> Language:
+    """The texts with none of these as a whole word. A small letter stands for its capital too.
+
+    Nor does any start with one of the `endings`.
+    """
+    edges: dict[tuple[str, bool], list[str]] = {}
+    for word, before in [*((each, "") for each in words), *((each, "^") for each in endings)]:
         spelt = "".join(
             f"[{c}{c.upper()}]" if c.islower() and len(c.upper()) == 1 else re.escape(c) for c in word
         )
         starts, ends = (bool(re.match(f"[{_LETTER}]", end)) for end in (word[0], word[-1]))
-        edges.setdefault((starts, ends), []).append(spelt)
+        edges.setdefault((before or f"(?:^|[^{_LETTER}])" * starts, ends), []).append(spelt)
     patterns = (
-        f"(?:^|[^{_LETTER}])" * starts + f"(?:{'|'.join(spelt)})" + f"(?:$|[^{_LETTER}])" * ends
-        for (starts, ends), spelt in edges.items()
+        before + f"(?:{'|'.join(spelt)})" + f"(?:$|[^{_LETTER}])" * ends
+        for (before, ends), spelt in edges.items()
     )
     return matching("|".join(patterns), search=True).complement(inside=True) if words else ANY_TEXT

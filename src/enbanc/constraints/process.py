@@ -53,8 +53,9 @@ def _compile(link: socket.socket) -> None:
 
 
 def _load() -> Callable[[socket.socket], None]:
-    """The patterns of numbers and dates are then ready in every fork."""
+    """The classes of characters, and the patterns of numbers and dates, are then ready in every fork."""
     automaton_for(Job(Constraint('{"items": {"type": ["integer", "string"], "format": "date"}}')))
+    automaton_for(Job(Constraint(regex=r"\d\w\s")))
     return _compile
 
 

@@ -119,17 +119,19 @@ class Schema:
         )
         return all(next(errors, None) is None for errors in checks)
 
-    def matching(self, keyword: str, pattern: str) -> Language:
+    def matching(self, keyword: str, pattern: str, *, loosely: bool = False) -> Language:
         try:
-            return matching(self.document.vetted(pattern), search=True)
+            return matching(self.document.vetted(pattern), search=True, loosely=loosely)
         except Unsupported as error:
             raise self.refusal(keyword, str(error)) from None
 
     def for_key(self, key: str) -> Iterator["Schema"]:
         """Those that bear on an object's value under that key."""
         patterns = self.keywords.get("patternProperties", ())
-        matched = [pattern for pattern in patterns if self.matching("patternProperties", pattern).has(key)]
-        yield from (self.below("patternProperties", pattern) for pattern in matched)
+        matching = functools.partial(self.matching, "patternProperties")
+        matched = any(matching(pattern).has(key) for pattern in patterns)
+        doubtful = (pattern for pattern in patterns if matching(pattern, loosely=True).has(key))
+        yield from (self.below("patternProperties", pattern) for pattern in doubtful)
         if key in self.keywords.get("properties", ()):
             yield self.below("properties", key)
         elif not matched and "additionalProperties" in self.keywords:

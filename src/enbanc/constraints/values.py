@@ -6,6 +6,7 @@ write blanks for ever, and all that lies between two values is forced.
 
 import itertools
 import json
+import operator
 from collections.abc import Callable, Hashable, Iterator
 from decimal import Decimal
 from typing import Any
@@ -20,6 +21,7 @@ from enbanc.constraints.patterns import matching
 from enbanc.constraints.regular import ANY_TEXT, Language, too_large
 from enbanc.constraints.schemas import Schema
 from enbanc.constraints.spelling import in_json
+from enbanc.domain.literals import BOUNDS
 
 _Schemas = tuple[Schema, ...]
 _REFUSED = {
@@ -60,8 +62,9 @@ class Values:
             for word in [b"null"] * ("null" in types) + [b"true", b"false"] * ("boolean" in types):
                 write(start, word, end)
             if "integer" in types:
+                self._hidden.sent([value for name in BOUNDS for value in case.given(name)])
                 embed(start, _numbers(case), end)
-            if "string" in types:
+            if "string" in types and operator.le(*_lengths(case)):
                 start.calls.append((self._string(case), end))
             for kind, opener, build in ("array", "[", self._array), ("object", "{", self._object):
                 if kind in types:
@@ -195,9 +198,9 @@ class Values:
             if "pattern" in keywords:
                 language = language.both(schema.matching("pattern", keywords["pattern"]))
             if UNMATCHED in keywords:
-                language = language.without(schema.matching("pattern", keywords[UNMATCHED]))
+                language = language.without(schema.matching("pattern", keywords[UNMATCHED], loosely=True))
             if keywords.get(EXCEPT):
-                language = language.without(Language.of(self._hidden.sent(keywords[EXCEPT])))
+                language = language.without(Language.of(self._hidden.visible(keywords[EXCEPT])))
         return language
 
     def _names(self, case: Case) -> Language:
@@ -216,19 +219,20 @@ class Values:
     def _other_keys(self, case: Case) -> Iterator[tuple[Language, _Schemas]]:
         """The keys that it does not name, in groups whose values have the same schemas."""
         taken, names = self._hidden.sent(case.keys), self._names(case).both(self._prose)
-        if taken != case.keys or case.given("patternProperties") or case.given("propertyNames"):
+        if taken != case.keys:  # The firms could not keep one from being the same as a hidden key.
+            return iter(())
+        if case.given("patternProperties") or case.given("propertyNames"):
             names = names.both(self._hidden.unchanged)
         groups: list[tuple[Language, _Schemas]] = [(names.without(Language.of(taken)), ())]
         for schema in case.schemas:
             parts = [(language, schemas, False) for language, schemas in groups]
             for pattern in schema.keywords.get("patternProperties", ()):
-                matched, own = (
-                    schema.matching("patternProperties", pattern),
-                    schema.below("patternProperties", pattern),
-                )
+                matched = schema.matching("patternProperties", pattern)
+                doubtful = schema.matching("patternProperties", pattern, loosely=True)
+                own = schema.below("patternProperties", pattern)
                 inside = [(language.both(matched), (*schemas, own), True) for language, schemas, _ in parts]
                 outside = [
-                    (language.without(matched), schemas, is_met) for language, schemas, is_met in parts
+                    (language.without(doubtful), schemas, is_met) for language, schemas, is_met in parts
                 ]
                 parts = [part for part in inside + outside if part[0]]
             rest = (

@@ -1,12 +1,13 @@
 """What a request can ask of the form of its text, and what a session keeps of that."""
 
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
 
+from enbanc.domain.literals import of_pattern, of_schema, of_words
 from enbanc.domain.masks import Mask
 from enbanc.domain.thought import Thought
 from enbanc.domain.tools import CallReader, Tool, ToolChoice
@@ -18,9 +19,6 @@ MAX_BAD_WORDS = 500
 BadWords = Annotated[
     tuple[Annotated[str, Meta(max_length=100, pattern=r"\S")], ...], Meta(max_length=MAX_BAD_WORDS)
 ]
-
-_DATA = {"const", "enum", "pattern", "required", "dependentRequired"}
-_BY_KEY = {"properties", "patternProperties", "dependencies", "dependentSchemas"}
 
 
 class NamedSchema(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -134,11 +132,13 @@ class Constraint(msgspec.Struct, frozen=True, omit_defaults=True):
         schema = json.loads(self.schema) if self.schema else None
         return StructuredOutputs(schema, self.regex, self.choice or None) if self.has_form else None
 
-    def literals(self) -> list[str]:
-        """All its words that the automaton may spell, which a schema's descriptions are not."""
-        own = _literals(json.loads(self.schema)) if self.schema else filter(None, [self.regex])
-        of_tools = (each for name, schema in self.tools for each in (name, *_literals(json.loads(schema))))
-        return list(dict.fromkeys([*own, *self.choice, *self.bad_words, *of_tools]))
+    def literals(self, *, searched: bool = False) -> list[str]:
+        """All that the automaton may spell, which a schema's descriptions are not; or just the `searched`."""
+        found = [*of_schema(self.schema)] if self.schema else of_pattern(self.regex) if self.regex else []
+        found += map(of_words, (*self.choice, *self.bad_words))
+        for name, schema in self.tools:
+            found += of_words(name), *of_schema(schema)
+        return list(dict.fromkeys(each.text for each in found if each.is_searched or not searched))
 
 
 def field_of(
@@ -158,24 +158,6 @@ def _as_json(schema: object) -> str:
     return json.dumps(schema, ensure_ascii=False, allow_nan=False).encode().decode()
 
 
-def _literals(schema: object) -> Iterator[str]:
-    """In order. Each part is a schema, an object of schemas by key, or data."""
-    waiting = [(schema, "schema")]
-    while waiting:
-        part, kind = waiting.pop()
-        if isinstance(part, str) and kind != "schema":
-            yield part
-        elif isinstance(part, list):
-            waiting += [(each, kind) for each in reversed(part)]
-        for name, each in reversed(part.items()) if isinstance(part, dict) else ():
-            if kind == "schema":
-                is_named = name in _BY_KEY or name in ("$defs", "definitions")
-                waiting.append((each, "data" if name in _DATA else name if is_named else "schema"))
-            else:
-                waiting.append((each, "data" if kind == "data" or isinstance(each, list) else "schema"))
-                waiting += [(name, "data")] * (kind == "data" or kind in _BY_KEY)
-
-
 class Job(msgspec.Struct, frozen=True):
     """All that an automaton is compiled from. The constraint is on the text, and it on the output's bytes."""
 
@@ -185,6 +167,8 @@ class Job(msgspec.Struct, frozen=True):
     drops_space: bool = False
     """Whether the output's first space is no part of the text."""
     thought: Thought | None = None
+    endings: tuple[str, ...] = ()
+    """What would finish a bad word that the prompt has begun."""
     masks: tuple[Mask, ...] = ()
     sent: tuple[str, ...] = ()
     """If there are masks, the constraint's literals with those placeholders."""

@@ -84,6 +84,11 @@ def meanings(term: str) -> set[str]:
     return {layer.text for layer in layers[:1] + layers[-1:]}
 
 
+def as_read(text: str) -> str:
+    """With every layer of its escapes read."""
+    return functools.reduce(lambda _, layer: layer.text, _layers(text), text)
+
+
 def _view(text: str, layers: list[_Layer]) -> View:
     kept = [layer.is_kept for layer in layers]
     return View(

@@ -9,6 +9,7 @@ from weakref import WeakValueDictionary
 
 import structlog
 
+from enbanc.domain.escapes import as_read
 from enbanc.gateway.http.replies import ApiError
 from enbanc.gateway.masking.cache import Cache
 from enbanc.gateway.masking.searchers import Asker, Searchers
@@ -48,7 +49,19 @@ class Detector:
         """The kind of each term that is found past the first `public` characters. Those are only context.
 
         `searched` is told of each further number of characters that are done.
+
+        Escapes, as in a tool's JSON, break names up, but a path may only seem to have one. So a text with any
+        is searched both as it is and as it reads.
         """
+        terms = await self._as_written(user, text, public, searched)
+        if (read := text[:public] + await asyncio.to_thread(as_read, text[public:])) == text:
+            return terms
+        more = await self._as_written(user, read, public, lambda _: None)
+        return await asyncio.to_thread(_without_escapes, text, terms, more) | more
+
+    async def _as_written(
+        self, user: str, text: str, public: int, searched: Callable[[int], None]
+    ) -> dict[str, str]:
         model = await self._model()
         cut, asker = await asyncio.to_thread(_digested, text, public), Asker(user, len(text) - public > _LONG)
         keys = await self._each(asker, candidate_keys, [(digest, part, len(part)) for _, part, digest in cut])
@@ -144,6 +157,16 @@ def _terms(text: str, spans: Iterable[Found]) -> tuple[dict[str, str], dict[int,
         if kind != "Website":
             places[start] = end
     return terms, places
+
+
+def _without_escapes(text: str, terms: dict[str, str], as_it_reads: dict[str, str]) -> dict[str, str]:
+    r"""In \nPeter, the name is not nPeter. In C:\thomas it is thomas."""
+
+    def has_one(term: str) -> bool:
+        is_likely = term[0] == "n" or (term[0] in "frt" and not term[1:2].islower())
+        return is_likely and term[1:] in as_it_reads and text.count(f"\\{term}") == text.count(term)
+
+    return {term: kind for term, kind in terms.items() if not has_one(term)}
 
 
 def _digested(text: str, public: int) -> list[tuple[int, str, bytes]]:

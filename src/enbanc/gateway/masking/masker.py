@@ -1,8 +1,6 @@
 """Decides what is hidden in a new session, from its text, its matter, its sources and the user's choices."""
 
 import asyncio
-import itertools
-import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -33,8 +31,6 @@ _FORGOTTEN = ("Amount", OWN)
 """The kinds that a matter need not remember: an amount shows itself, and her own terms are choices."""
 MOST_NAMES = 10_000
 """That a matter remembers. Their short forms do not count."""
-_KEY = re.compile("[a-z_]*")
-"""Such a literal shows no name by itself. One that is known from elsewhere is still hidden in it."""
 _OPENING = 2000
 """The characters by which the cache knows a prompt. A shorter one is not worth keeping."""
 
@@ -177,7 +173,7 @@ class Masker:
         public = shared_lines(texts[at], await self._store.precedents.starting_like(texts[at]))
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
-        others += itertools.filterfalse(_KEY.fullmatch, _literals(new))
+        others += _literals(new, searched=True)
         progress.searched, progress.length = public, len(first) + sum(map(len, others))
         found = await self.detector.terms(new.user, first, public, progress.add)
         for part in others:
@@ -278,6 +274,6 @@ def _texts(new: NewSession) -> list[str]:
     return [message.content for message in new.messages] or [new.prompt_text]
 
 
-def _literals(new: NewSession) -> list[str]:
+def _literals(new: NewSession, *, searched: bool = False) -> list[str]:
     """They are masked after the prompt, so they change none of its placeholders."""
-    return new.settings.constraint.literals() if new.settings.constraint else []
+    return new.settings.constraint.literals(searched=searched) if new.settings.constraint else []

@@ -1,6 +1,7 @@
 """A conversation as a session's `messages` or, where the roster has no chat template, as its `prompt`."""
 
 import itertools
+import json
 import re
 import unicodedata
 from collections.abc import Iterable, Sequence
@@ -18,6 +19,9 @@ _SEAM = 64
 """The characters after a text that may change its end when both are tidied."""
 _BINDS_TO_NEXT = "([{“‘-–—/$€£"
 _BINDS_TO_PREVIOUS = ".,;:!?)]}”’'-–—/%…"
+_WIDE_ESCAPE = re.compile(
+    r"\\\\|(?i:\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|\\u(?!00[0-7]|d[89a-f])[0-9a-f]{4})"
+)
 _ANSWER = re.compile("(?:msg_|rs_)?((?:resp_)?[0-9a-f]{24}(?:[0-9a-f]{16}|[0-9a-f]{28})?)")
 """The longer ids are those of batches' sessions: see `store/tables/batch_ids.py`."""
 
@@ -39,15 +43,22 @@ def without_tools(messages: Sequence[ChatMessage]) -> list[Message]:
     plain: list[Message] = []
     for are_results, run in itertools.groupby(messages, lambda message: message.role == "tool"):
         if are_results:
-            plain.append(Message("user", "\n".join(as_result(_text(message)) for message in run)))
+            plain.append(Message("user", "\n".join(as_result(_readable(_text(message))) for message in run)))
             continue
         for message in run:
             calls = [
-                Call(each.function.name or "", each.function.arguments).written()
+                Call(each.function.name or "", _readable(each.function.arguments)).written()
                 for each in message.tool_calls
             ]
             plain.append(replace(message, content=_text(message) + "\n".join(calls)) if calls else message)
     return plain
+
+
+def _readable(text: str) -> str:
+    r"""With ü for the \u00fc that `json.dumps` writes, or a hidden name would be put back spelt that way."""
+    return _WIDE_ESCAPE.sub(
+        lambda found: json.loads(f'"{found[0]}"') if found[0][1] == "u" else found[0], text
+    )
 
 
 def as_turns(messages: list[Message]) -> list[dict[str, str]]:
