@@ -60,6 +60,10 @@ async def test_a_pattern_that_spells_a_name_in_any_case_is_refused(rig: Rig, pat
 async def test_the_syntax_of_a_pattern_is_not_taken_for_a_name_but_its_words_are(rig: Rig) -> None:
     for pattern in ZOD:
         await rig.user.create(mask=True, structured_outputs={"json": {"type": "string", "pattern": pattern}})
+    dated = {"properties": {"on": {"type": "string", "format": "date", "pattern": ZOD[0]}}}
+    await rig.user.create(
+        mask=True, tools=[{"type": "function", "function": {"name": "a", "parameters": dated}}]
+    )
     for pattern in r"^(Thornfield\s+Holdings\ Ltd|none)$", r"pv@marrowgate\.com":
         error = await refusal(rig, mask=True, structured_outputs={"regex": pattern})
         assert "hidden from the firms" in error["message"]

@@ -23,6 +23,8 @@ _CLASSES: dict[str, _Ranges] = {
     "WORD": [(48, 57), (65, 90), (95, 95), (97, 122)],
     "SPACE": [(0x2000, 0x200A), *((ord(each),) * 2 for each in _BLANKS)],
 }
+_MOSTLY_LETTERS = [(0x2C0, 0x1FFF), (0x2070, 0x209F), (0x2100, 0x2FFF), (0x3005, LAST_CHARACTER)]
+"""Python's letters lie in 700 ranges, which would swell an automaton. So \\W gives no sign among them."""
 _LINE_ENDS = [(ord(each),) * 2 for each in "\n\r\u2028\u2029"]
 _EVERYTHING = [(0, LAST_CHARACTER)]
 _STARTS, _ENDS = (op.AT_BEGINNING, op.AT_BEGINNING_STRING), (op.AT_END, op.AT_END_STRING)
@@ -65,7 +67,7 @@ def _others(ranges: _Ranges) -> _Ranges:
 @functools.cache
 def _in_python(name: str) -> _Ranges:
     runs = re.finditer(rf"\{name[0].lower()}+", "".join(map(chr, range(LAST_CHARACTER + 1))))
-    return [(run.start(), run.end() - 1) for run in runs]
+    return [(run.start(), run.end() - 1) for run in runs] + _MOSTLY_LETTERS * (name == "WORD")
 
 
 @functools.lru_cache(maxsize=1024)

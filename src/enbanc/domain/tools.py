@@ -52,8 +52,16 @@ class Call(NamedTuple):
 
 def described(tools: Sequence[Tool]) -> str:
     functions = (msgspec.structs.replace(tool.function, strict=None) for tool in tools)
-    lines = "".join(json.dumps(msgspec.to_builtins(each), ensure_ascii=False) + "\n" for each in functions)
+    brief = (json.loads(msgspec.json.encode(each), object_hook=_without_pattern) for each in functions)
+    lines = "".join(json.dumps(each, ensure_ascii=False) + "\n" for each in brief)
     return f"{HEADING}{lines}</tools>\n\nTo call one, write:\n{Call('its name', '{...}').written()}"
+
+
+def _without_pattern(schema: dict[str, Any]) -> dict[str, Any]:
+    """A format says the same in a word. Zod's pattern for a date is long, and looks like account numbers."""
+    if isinstance(schema.get("format"), str) and isinstance(schema.get("pattern"), str):
+        del schema["pattern"]
+    return schema
 
 
 def as_result(text: str) -> str:
