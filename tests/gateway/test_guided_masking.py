@@ -50,9 +50,17 @@ async def test_undoing_escapes_loses_nothing_that_was_found_without_them(rig: Ri
 
 
 @pytest.mark.parametrize(
-    "pattern", ["[Zz][Oo][Rr][Bb][Ll][Aa][Tt]", "Zorb{1}lat", r"Zor(?:b)\s*lat", "(Z|z)orb(L|l)at"]
+    "pattern",
+    [
+        "[Zz][Oo][Rr][Bb][Ll][Aa][Tt]",
+        "Zorb{1}lat",
+        r"Zor(?:b)\s*lat",
+        "(Z|z)orb(L|l)at",
+        "z(o|ou)rblat",
+        "zorbl[ea]t",
+    ],
 )
-async def test_a_pattern_that_spells_a_name_in_any_case_is_refused(rig: Rig, pattern: str) -> None:
+async def test_a_pattern_that_spells_a_name_in_any_way_is_refused(rig: Rig, pattern: str) -> None:
     error = await refusal(rig, mask={"hide": ["Zorblat"]}, structured_outputs={"regex": pattern})
     assert "hidden from the firms" in error["message"]
 
@@ -114,3 +122,12 @@ async def test_a_continuation_does_not_finish_a_bad_word_that_its_prompt_began(r
         session = await rig.user.create(prompt, bad_words=["shall", "may not", "May"])
         guide = await stored_guide(rig, session)
         assert (fits(guide, barred), fits(guide, allowed)) == (False, True), prompt
+
+
+@pytest.mark.xfail(
+    strict=True, reason="WRONG-102: a name is put back as the JSON of a tool's result spelt it"
+)
+async def test_a_name_that_json_broke_over_two_lines_is_put_back_without_the_escape(rig: Rig) -> None:
+    body = {"prompt": json.dumps({"to": "Zorblat\nHouse"}), "mask": {"hide": ["Zorblat House"]}}
+    [mask] = (await rig.user.call("POST", "/v1/masks", json=body))["masks"]
+    assert "\\" not in mask["text"]

@@ -10,9 +10,10 @@ _BY_KEY = {"properties", "patternProperties", "dependencies", "dependentSchemas"
 BOUNDS = "minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf"
 
 _KEY = re.compile("[a-z_]*")
+_VARIANTS = re.compile(r"\[([^\W\d]{1,3})\]|\((?:\?:)?([^\W\d]{0,3}(?:\|[^\W\d]{0,3}){1,3})\)")
+"""Of a few letters, as in [Mm](ü|ue)ller."""
 _SYNTAX = re.compile(
-    r"(?i:[\[(](?:\?:)?(?P<either>[^\W\d_])\|?(?P=either)[\])])"
-    r"|(?P<blank>\\s|\[ [^]]{0,8}\])"
+    r"(?P<blank>\\s|\[ [^]]{0,8}\])"
     r"|\\(?P<sign>\W)"
     r"|(?P<joins>\(\?:|[()?*+^$]|\{[0-9,]*\})"
     r"|\[(?:\\.|[^]\\]){0,200}+\]|\\[dDwWS]|\|"
@@ -40,14 +41,16 @@ def of_pattern(pattern: str) -> list[Literal]:
 
 
 def _spelt_by(pattern: str) -> str:
-    r"""Acme Ltd, for ^[Aa]cme\s+Ltd$. A class or a bar ends a line."""
+    r"""Acme Ltd, for ^[Aa]cme\s+Ltd$. Of variants it takes the first and the last. A class ends a line."""
 
     def plain(found: re.Match[str]) -> str:
-        if found["either"]:
-            return found["either"].upper()
         return found["sign"] or (" " if found["blank"] else "" if found["joins"] else "\n")
 
-    lines = _FILLER.sub("", _SYNTAX.sub(plain, pattern)).split("\n")
+    def with_variants(at: int) -> str:
+        return _VARIANTS.sub(lambda found: (found[1] or found[2].split("|"))[at], pattern)
+
+    readings = "\n".join(dict.fromkeys([with_variants(0), with_variants(-1), pattern]))
+    lines = _FILLER.sub("", _SYNTAX.sub(plain, readings)).split("\n")
     return "\n\n".join(dict.fromkeys(filter(_TELLING.search, lines)))
 
 

@@ -173,7 +173,8 @@ class Masker:
         public = shared_lines(texts[at], await self._store.precedents.starting_like(texts[at]))
         # Each is read alone, or a name or an address would run on into the next.
         first, *others = (part for text in texts[at:] for part in parts(text))
-        others += _literals(new, searched=True)
+        if new.settings.constraint:
+            others += await asyncio.to_thread(new.settings.constraint.literals, searched=True)
         progress.searched, progress.length = public, len(first) + sum(map(len, others))
         found = await self.detector.terms(new.user, first, public, progress.add)
         for part in others:
@@ -274,6 +275,6 @@ def _texts(new: NewSession) -> list[str]:
     return [message.content for message in new.messages] or [new.prompt_text]
 
 
-def _literals(new: NewSession, *, searched: bool = False) -> list[str]:
+def _literals(new: NewSession) -> list[str]:
     """They are masked after the prompt, so they change none of its placeholders."""
-    return new.settings.constraint.literals(searched=searched) if new.settings.constraint else []
+    return new.settings.constraint.literals() if new.settings.constraint else []
