@@ -23,8 +23,14 @@ _CLASSES: dict[str, _Ranges] = {
     "WORD": [(48, 57), (65, 90), (95, 95), (97, 122)],
     "SPACE": [(0x2000, 0x200A), *((ord(each),) * 2 for each in _BLANKS)],
 }
-_MOSTLY_LETTERS = [(0x2C0, 0x1FFF), (0x2070, 0x209F), (0x2100, 0x2FFF), (0x3005, LAST_CHARACTER)]
-"""Python's letters lie in 700 ranges, which would swell an automaton. So \\W gives no sign among them."""
+_OTHER_SCRIPTS = 0x2C0
+_MOSTLY_LETTERS = [
+    (_OTHER_SCRIPTS, 0x1FFF),
+    (0x203F, 0x2040),
+    (0x2070, 0x209F),
+    (0x2100, 0x2FFF),
+    (0x3005, LAST_CHARACTER),
+]
 _LINE_ENDS = [(ord(each),) * 2 for each in "\n\r\u2028\u2029"]
 _EVERYTHING = [(0, LAST_CHARACTER)]
 _STARTS, _ENDS = (op.AT_BEGINNING, op.AT_BEGINNING_STRING), (op.AT_END, op.AT_END_STRING)
@@ -65,23 +71,28 @@ def _others(ranges: _Ranges) -> _Ranges:
 
 
 @functools.cache
-def _in_python(name: str) -> _Ranges:
-    runs = re.finditer(rf"\{name[0].lower()}+", "".join(map(chr, range(LAST_CHARACTER + 1))))
-    return [(run.start(), run.end() - 1) for run in runs] + _MOSTLY_LETTERS * (name == "WORD")
+def _in_python(name: str, *, generously: bool) -> _Ranges:
+    """Its letters lie in 700 ranges, which would swell an automaton. So it errs on the side that is safe."""
+    end = _OTHER_SCRIPTS if name == "WORD" else LAST_CHARACTER + 1
+    runs = re.finditer(rf"\{name[0].lower()}+", "".join(map(chr, range(end))))
+    return [(run.start(), run.end() - 1) for run in runs] + _MOSTLY_LETTERS * (name == "WORD" and generously)
 
 
 @functools.lru_cache(maxsize=1024)
 def _members(items: _Parsed, *, loosely: bool) -> _Ranges:
-    moves: list[tuple[int, int, object]] = []
-    for dialect in _CLASSES.__getitem__, _in_python:
+    moves: list[tuple[int, int, bool]] = []
+    is_negated = items[0][0] is op.NEGATE
+    generously = loosely ^ is_negated ^ ((op.CATEGORY, op.CATEGORY_NOT_WORD) in items)
+    for is_python in False, True:
         ranges: list[tuple[int, int]] = []
         for kind, value in items:
             if kind is op.CATEGORY:
-                own = dialect(value.name.rpartition("_")[2])
-                ranges += _others(own) if "_NOT_" in value.name else own
+                name, is_opposite = value.name.rpartition("_")[2], "_NOT_" in value.name
+                own = _in_python(name, generously=generously) if is_python else _CLASSES[name]
+                ranges += _others(own) if is_opposite else own
             elif kind is not op.NEGATE:
                 ranges.append(value if kind is op.RANGE else (value, value))
-        moves += [(*each, dialect) for each in (_others(ranges) if items[0][0] is op.NEGATE else ranges)]
+        moves += [(*each, is_python) for each in (_others(ranges) if is_negated else ranges)]
     return _others(_others([(a, b) for a, b, dialects in split(moves) if loosely or len(dialects) == 2]))
 
 

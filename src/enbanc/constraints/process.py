@@ -55,7 +55,7 @@ def _compile(link: socket.socket) -> None:
 def _load() -> Callable[[socket.socket], None]:
     """The classes of characters, and the patterns of numbers and dates, are then ready in every fork."""
     automaton_for(Job(Constraint('{"items": {"type": ["integer", "string"], "format": "date"}}')))
-    automaton_for(Job(Constraint(regex=r"\d\w\s")))
+    automaton_for(Job(Constraint(regex=r"\d\D\s\S")))
     return _compile
 
 
