@@ -4,7 +4,7 @@ The journal says why enbanc is built as it is, and what was tried on the way. It
 [The manual](../README.md#documentation) describes the product as it is today.
 
 There are four kinds of entry: [decisions](#decisions), [measurements](#measurements), [checks](#checks) and [bugs](#bugs).
-For the heart of the design, read [accept-rule](accept-rule.md), [reconstructions](reconstructions.md), [planner](planner.md), [homes](homes.md), [cells](cells.md), [ownership](ownership.md) and [failover](failover.md).
+For the heart of the design, read [accept-rule](accept-rule.md), [reconstructions](reconstructions.md), [planner](planner.md), [holdings](holdings.md), [cells](cells.md), [admission-by-costs](admission-by-costs.md), [ownership](ownership.md) and [failover](failover.md).
 
 ## Decisions
 
@@ -30,9 +30,9 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | --- | --- | --- |
 | [planner](planner.md) | One planner spends the firms' time by chance, need and price | Yes; `tuning.py` has grown |
 | [learnt-odds](learnt-odds.md) | A guess's chance is learnt from verdicts | Yes |
-| [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | Yes, but [homes](homes.md) replaced its second servers |
+| [overlap](overlap.md) | Two batches are in flight, and a pass has one budget | The two batches. [one-budget](one-budget.md) replaced its budget, and [homes](homes.md) its second servers |
 | [slower-firm](slower-firm.md) | A slower firm is sent only drafts that are nearly sure | Yes |
-| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | Yes, but a shared server now [goes by tickets](one-table.md) |
+| [session-states](session-states.md) | One table holds a session's states, and each server has its own room | The states. A shared server now gives its room [by tickets](one-table.md) |
 | [fair-shares](fair-shares.md) | Users share the firms' time by what their sessions cost | Yes; [a negative penalty](bugs/coordinators/stop-new-negative-penalties.md) now costs more |
 | [answer-path](answer-path.md) | An answer is checked in one call, folded with vector instructions, and seldom needs a step; kernels' tuples are pinned | Yes |
 | [second-drafter](second-drafter.md) | A stronger drafter checks the first one's guesses | Yes |
@@ -42,23 +42,23 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The homes; [every session now has a copy](bugs/coordinators/stop-5-copies.md) |
+| [homes](homes.md) | A session lives at one server of each firm, with a copy while there is time | The idea. [cells](cells.md) and [holdings](holdings.md) choose the home, and [every session has a copy](bugs/coordinators/stop-5-copies.md) while there is room |
 | [cells](cells.md) | A stored table gives each few coordinators a few servers of every firm | Yes |
 | [spans](spans.md) | Each coordinator keeps to a few groups of servers | No: see [cells](cells.md) |
-| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | Yes, but a rush now [makes copies too](bugs/coordinators/stop-5-copies.md) |
+| [busy-servers](busy-servers.md) | A rush makes no copies and does not lower the aim, and need divides the price | The aim and the price. A rush now [makes copies too](bugs/coordinators/stop-5-copies.md), once [the home holds the text](holdings.md) |
 | [holdings](holdings.md) | Servers say how much of each text they hold, and whoever holds most scores it | Yes |
-| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | For those with [no copy](bugs/coordinators/stop-5-copies.md), and now by [holdings](holdings.md) |
-| [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes |
+| [lost-servers](lost-servers.md) | A lost server's sessions are read before all else, or go back to their caches | The aim only: [holdings](holdings.md) finds the caches, and [one-budget](one-budget.md) orders the reading |
+| [server-states](server-states.md) | One table holds a server's states, coordinators end a drain, and a hearing acquits a faulty server's twins | Yes, but [holdings](holdings.md) replaced `warm`, and a hearing stays within its [cell](cells.md) |
 | [lasting-disputes](lasting-disputes.md) | A firm's servers hold a dispute until it is settled, and a barred one pins nothing | Yes |
 | [servers-come-and-go](servers-come-and-go.md) | The store gives servers their numbers and knows them by marks, a clean stop is no loss, and doubts cross cells | Yes |
 | [weight-digests](weight-digests.md) | A worker digests its weights every 10 s | Yes |
-| [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes |
+| [reading-once](reading-once.md) | A home sends its copy the model's state, and a twin's alarm starts the standing in | Yes; twins are now [found by name, within a cell](servers-come-and-go.md#finding-twins) |
 | [state-transport](state-transport.md) | Large states go beside the beats, and are decrypted outside the worker's interpreter | Yes |
 | [texts-in-parts](texts-in-parts.md) | Bulk keeps within a window that pings measure, and a server says what it already has | Yes |
 | [workers-cpu](workers-cpu.md) | Shared ticks and fused steps save a tenth of a worker's time | Yes |
 | [bad-runs](bad-runs.md) | A server's costs are fitted so that no stall misleads it for long; even placement gains little | Yes |
 | [transport](transport.md) | Frames over TLS, and when a firm counts as silent | Yes; [hung servers](bugs/coordinators/stop-12-hung-servers.md) adds to it |
-| [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | Yes |
+| [one-address](one-address.md) | A firm finds every coordinator behind one name, a proxy or a balancer | The one name. A server now dials only [its cell's](cells.md) coordinators |
 | [upgrading](upgrading.md) | Nodes speak one version of the protocol, and compile before an upgrade | Yes. New servers now [wait beside the old](../docs/protocol.md#versions) |
 | [protocol-5](protocol-5.md) | Probes go in the next batch, first lists are coarse, and only changes go down | Yes |
 | [cheaper-coordinator](cheaper-coordinator.md) | One coordinator for each server, follow-ups in the pass's own call, fine lists that guide drafts, and fewer polls | Yes |
@@ -67,11 +67,11 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Yes, but [session-states](session-states.md) replaced its budget for open sessions |
+| [prefix-cache](prefix-cache.md) | A cache is private to each user, and published precedents are warm for all | Who may share. [one-table](one-table.md) replaced its accounts of memory |
 | [prompts](prompts.md) | Users do not share a prefix cache | Yes; [prefix-cache](prefix-cache.md) added the private one |
 | [warm-instructions](warm-instructions.md) | The precedent comes before the instruction, and is published in each layout | Yes |
 | [long-prompts](long-prompts.md) | What 128,000 tokens cost beyond the gateway | Yes |
-| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | The turns and the parking; see [one-budget](one-budget.md) and [holdings](holdings.md) |
+| [long-texts](long-texts.md) | Firms read contracts in turns on a shared beat, at two servers each, and park what does not fit | The beat and the parking. [one-budget](one-budget.md), [one-table](one-table.md) and [holdings](holdings.md) replaced its queue, leases and pairs |
 | [one-budget](one-budget.md) | One budget serves roots, paused texts, drafts and prompts, and a reading carries the probe | Yes |
 | [one-table](one-table.md) | A server gives its room by tickets, and a full firm caches a text once | Yes |
 | [storing-once](storing-once.md) | Long prompts are chunks that one user's sessions share | Yes |
@@ -110,8 +110,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [whole-conversations](whole-conversations.md) | A tagged rendering shows that the template keeps every message | Yes |
 | [thoughts](thoughts.md) | A thought is stored as tokens, and cut from the clause where tokens become text | Yes |
 | [template-switches](template-switches.md) | A switch is accepted only if rendering shows that it works, or that it asks for nothing | Yes |
-| [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [overload](overload.md) and [fair-shares](fair-shares.md) |
-| [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | The queue does. For who starts, see the next |
+| [admission](admission.md) | On a busy cluster a user holds only a share of the open sessions | No: see [admission-by-costs](admission-by-costs.md) and [fair-shares](fair-shares.md) |
+| [overload](overload.md) | Gateways admit by measured work, and the queue is the store's sessions with no owner | The queue and bulk work. [admission-by-costs](admission-by-costs.md) replaced the forecast |
 | [admission-by-costs](admission-by-costs.md) | A cell takes a session while its seats, reading and memory fit, by costs that admission cannot change | Yes |
 | [slow-drafts](slow-drafts.md) | Sessions' accounts and the status come from the same samples | Yes |
 | [metrics](metrics.md) | The accepting gateway times a session | Yes |
@@ -162,7 +162,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [retention](retention.md) | A session ages by minutes of service, and not by dates | Yes |
 | [failover](failover.md) | Standbys stop and vote before one is promoted, and a damaged disk is set aside | Yes, with new rules for [rewinds](bugs/replicated-store/loss-1-rewind.md), [the leader key](bugs/replicated-store/loss-2-leader-key.md), [timelines](bugs/replicated-store/loss-3-timelines.md) and [pages](bugs/replicated-store/loss-7-blank-page.md) |
 | [half-working](half-working.md) | A primary that half works is replaced too | Yes |
-| [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | Yes, as "The redesign" leaves it |
+| [ownership](ownership.md) | Epochs fence owners, and a session moves only when that helps it | The epochs and the reasons to move, as "The redesign" leaves them. [cells](cells.md) now choose the first owner and the heirs |
 | [takeovers-back-off](takeovers-back-off.md) | Circles of takeovers end, and real ones are no slower | Yes |
 | [inventory](inventory.md) | A read proves that it is whole, and a repair brings back only what the inventory lists | Yes |
 | [shared-damage](shared-damage.md) | A damaged node that no election can do without is reprieved | Yes |
@@ -178,8 +178,8 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 
 | Entry | Decides | Still so? |
 | --- | --- | --- |
-| [measuring](measuring.md) | A TCP relay emulates the links, and what counts as a session's speed | Yes; the relay now has several processes |
-| [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes; the coarse model is only in history |
+| [measuring](measuring.md) | A TCP relay emulates the links, and what counts as a session's speed | Yes; the relay now has several processes, and [hollow-lab](hollow-lab.md) adds hollow nodes |
+| [simulator](simulator.md) | The real code runs on simulated time, beside a roofline | Yes, and it now plays cells and lost servers. The coarse model is only in history |
 | [checking](checking.md) | How faults are injected, and how a lost token is made to show | Yes |
 | [test-queue](test-queue.md) | Tests run from one queue and reserve their cores, and how `--changed` chooses | Yes |
 | [hollow-lab](hollow-lab.md) | Many servers share a process, and coordinators invent tokens, to show one part at full size | Yes |
@@ -195,9 +195,6 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [rounds](rounds.md) | Rounds are clocked, and wait for a quorum | No: [overlap](overlap.md) |
 | [slowest](slowest.md) | Sessions are paced by their `max_tokens` | No: [planner](planner.md) |
 | [second-server](second-server.md) | A second server stays warm, and takes over on a stall | No: [homes](homes.md) |
-| [five-times](five-times.md) | What limited 2,000 sessions on 480 servers, in a mesh | No: see full-size |
-| [full-size](full-size.md) | 3,000 sessions in cells, on 90 machines | Yes |
-| [lone-rows](lone-rows.md) | One session's products when a thread loses its core, and runs beside llama-server | Yes |
 | [scaling](scaling.md) | Several coordinators, and what kept the cluster below the simulation | In part: its rounds are gone |
 
 ## Measurements
@@ -205,9 +202,13 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | Entry | Records |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, by phase and by machine, after each big change |
+| [full-size](full-size.md) | 3,000 sessions in cells, on 90 machines |
+| [five-times](five-times.md) | What limited 2,000 sessions on 480 servers, in a mesh, before cells |
+| [passing-contracts](passing-contracts.md) | Contracts' waits and ten times capacity, under the gate that [admission-by-costs](admission-by-costs.md) replaced |
 | [roofline](roofline.md) | A reader, top-ups and fewer coordinators each gain 2 to 5% in simulation, and none helps the slowest |
 | [rivals](rivals.md) | The rival designs, each built and run |
 | [engines-compared](engines-compared.md) | The Transformers back end's speed beside Transformers and llama.cpp |
+| [lone-rows](lone-rows.md) | One session's products when a thread loses its core, and runs beside llama-server |
 | [three-sites](three-sites.md) | What 30 ms between sites costs, and losing one |
 | [real-long-contracts](real-long-contracts.md) | 30,000 tokens, parking and kills on real networks |
 | [first-figures](first-figures.md) | The first release's speeds |
