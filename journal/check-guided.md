@@ -34,9 +34,28 @@ Python's exact letters have 700 ranges, so `\W` gives up the signs that lie amon
 - A server that came back with `guided_entries = 0` failed the open session at its 179th token, with none added. New ones got `guided_refused`.
 - After a deletion the schema's words were only in SQLite's log, as a prompt's are.
 - Schemas of 25,000 values or 15,000 properties were refused after 10 s, and other requests waited at most 0.06 s meanwhile.
+- With room for 12 sessions and 10 more in the queue, 60 calls of `openai`'s `parse` at once, half of them masked, got 44 typed objects and 16 refusals with 429.
+
+## The slowest 1% under a schema
+
+The author's pair of runs had 14.9 with a schema and 20.4 without. But other work kept the machine 95% busy in the first, and 60% in the second. We repeated its command, on the same four cores (measured, one run each):
+
+| Schema | Seed | Machine busy | Tokens/s in all | Median | Slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| Yes | 11 | 50% | 2,748 | 30.1 | 22.2 |
+| No | 11 | 96% | 1,756 | 19.9 | 15.6 |
+| Yes | 12 | 99% | 1,454 | 15.1 | 10.0 |
+| No | 12 | 98% | 1,739 | 19.2 | 16.0 |
+| Yes | 13 | 98% | 2,034 | 22.3 | 14.2 |
+| No | 13 | 96% | 1,888 | 20.8 | 16.2 |
+
+So that gap was at least mostly the machine's: with the loads the other way round, it turns round. On a starved machine a schema still seems to lose, and the time goes to waiting for the coordinator, which works out sets of tokens in its own loop.
+Nothing was changed. Whether the floor is met needs a pair of runs on a quiet machine.
 
 ## What is left
 
+- A pattern such as `[ -~]{9000}` has a new state for every character, so each node costs a walk over the vocabulary. One session of 400 tokens took the coordinator 1.05 to 1.4 s, where a plain one took 0.4 s.
+  Beside eight of them a plain session wrote 53 tokens/s, and 169 beside eight plain ones (one run, passes of 2 ms or less, a busy machine). Nothing charges their user for that.
 - `jsonschema` finds 160015050.01 no multiple of 0.01, since it divides floats. The text is right.
 - Pydantic asks more than its schema says of a `Decimal`, a `NaiveDatetime` and an `HttpUrl`, and refused texts that fit.
 - Zod's own formats, such as `e164`, and Pydantic's `uuid4` and sets of free strings are refused by name. Zod's hostname is too large under masking.
