@@ -62,7 +62,7 @@ def test_the_base_of_a_clusters_adapters_is_tuned_on_public_prompts(tmp_path, st
     assert round(100 * acceptance(load_model(tmp_path / "base"), file.held_out).first, 1) == before
 
     monkeypatch.setattr(tune, "_RATE", 2e-3)  # the default suits real networks, whose weights are far smaller
-    tune.tune(tmp_path / "base", file.training * 3, tokenizer.vocabulary, tmp_path / "taught", 1, print)
+    tune.tune(tmp_path / "base", file.training * 6, tokenizer.vocabulary, tmp_path / "taught", 1, print)
     assert 100 * acceptance(load_model(tmp_path / "taught"), file.held_out).first > before + 5
     assert distil(tmp_path, "again", "--base", tmp_path / "base", "--tokens", "1000").returncode == 0
 
