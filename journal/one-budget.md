@@ -81,6 +81,18 @@ It is a trade: contracts are written a seventh more slowly, and a new one's p90 
 
 The budget does nothing for `peak`'s first token. With three firms it takes 0.29 s, against 0.7 measured with 24, so most of it is probably the wait for a stalled firm and not the reading.
 
+## Shortest first starved ordinary prompts
+
+Case 3 of the sweep failed: behind a slow firm, with prompts of 300 to 4,000 tokens, one session waited 32 s for its first token. The whole backlog now counted as long, so ordinary prompts went shortest first too.
+
+| Order | The case's slowest session; it needs 2 | `contracts`, a new one's ratio at p50, seeds 1 and 2 |
+| --- | --- | --- |
+| Shortest first, and a wait of 30 s halves a length | 0.5 | 1.9, 2.0 |
+| A wait of 3 s does | 2.8 | 3.5, 4.9 |
+| A wait of 1 s does | Starved | 5.0, 7.2 |
+| By length over wait, unless a text is long | 1.8 | 1.9, 2.0 |
+| **Longest wait first, unless a text is long** | 6.2 | Not run. It differs from the last row only with no long text |
+
 ## What stands in the way
 
 The ratio's floor of 2 is **missed** at p90, and met at the median. By size, the p90 is 1.0 under 4,000 tokens, 4.5 up to 12,000, and 7 to 8 above. Servers are idle for 3% of the time:

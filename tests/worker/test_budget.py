@@ -75,6 +75,10 @@ def test_a_backlog_is_read_shortest_first_in_every_second_pass_and_until_a_beat(
     assert not allot(budget, *sessions).writes
 
 
+def test_with_no_long_text_the_prompt_that_has_waited_longest_is_read_first():
+    assert allot(timed(), (1000, 1, 2000), (3900, 1, 9000), (1000, 1, 1)).reads.tolist() == [0, 2000, 0]
+
+
 def test_with_nothing_to_write_nearly_all_of_each_pass_goes_to_a_burst_of_prompts():
     budget = timed()
     assert [allot(budget, *[(3000, 1, 1)] * 200).reads.sum() for _ in range(3)] == [4200] * 3

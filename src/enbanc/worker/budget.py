@@ -190,8 +190,9 @@ class Budget:
         return waits_s
 
     def _order(self, wants: Wants) -> I64:
-        """The backlog. Sessions under way go first, and then the shortest, though a wait makes up for length.
+        """The backlog. Sessions under way go first, and then those that have waited longest.
 
+        Beside a long text the shortest go first, though a wait makes up for length.
         Of paused texts that are less than half read the longest goes first, since it will be the last to end
         and the coordinator can move the others.
         """
@@ -202,7 +203,9 @@ class Budget:
             wants.held[rows],
             wants.urgency[rows],
         )
-        paused, keys = ~new & (urgency >= _PAUSED), self.left_s(wants)[rows] / (urgency + _LONG_WAIT)
+        paused, keys = ~new & (urgency >= _PAUSED), -urgency
+        if (held + unread >= self._tuning.long_text).any():
+            keys = self.left_s(wants)[rows] / (urgency + _LONG_WAIT)
         lost = paused & (unread > held)
         return np.asarray(rows[np.lexsort((np.where(lost, -held - unread, keys), lost, ~paused, new))])
 
