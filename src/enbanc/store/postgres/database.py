@@ -30,6 +30,11 @@ _SHARING_TRIPS = 4
 """What sharing adds to a statement, in round trips. So a distant server's barrier may take as much longer."""
 _FAR_S, _FAR_TIMES = 0.004, 3
 """A server at such a round trip gets so many times the connections, since they mostly wait."""
+_SMALL_BATCH = 128
+"""The planner is not shown the size of such a batch, so one plan serves every call.
+
+It would otherwise plan each short batch anew, which costs five times as much as the look-ups themselves.
+"""
 _DIALECT = {
     "blob": "BYTEA",
     "no_bytes": "''::bytea",
@@ -185,9 +190,9 @@ class PostgresDatabase:
 
         async def work(connection: Connection) -> Sequence[Row]:
             # The server's clock for an idle transaction does not run between preparing and running.
-            # `prepare` would cost two round trips every time. A batch is planned anew for its size.
+            # `prepare` would cost two round trips every time. A large batch is planned anew for its size.
             prepared = [
-                await connection._prepare(sql, use_cache=each.batch is None)
+                await connection._prepare(sql, use_cache=_is_small(each.batch))
                 for each, ((sql, _), _) in zip(statements, queries, strict=True)
             ]
             results = []
@@ -414,7 +419,11 @@ def _query(sql: str, arguments: Sequence[Value], batch: Batch | None) -> Query:
     values: list[object] = [_without_nul(value) for value in arguments]
     if batch:
         values += zip(*batch.rows, strict=True) if batch.rows else [()] * len(batch.columns.split(","))
-    return _translate(sql, len(arguments), batch.columns if batch else ""), values
+    return _translate(sql, len(arguments), batch.columns if batch else "", _is_small(batch)), values
+
+
+def _is_small(batch: Batch | None) -> bool:
+    return batch is None or len(batch.rows) <= _SMALL_BATCH
 
 
 def _size(value: object) -> int:
@@ -428,9 +437,10 @@ def _without_nul(value: Value) -> Value:
 
 
 @functools.lru_cache(256)
-def _translate(sql: str, arguments: int, batch_columns: str) -> str:
+def _translate(sql: str, arguments: int, batch_columns: str, is_small: bool = False) -> str:
     columns = [column.split() for column in batch_columns.format(**_DIALECT).split(",") if column]
-    arrays = ", ".join(f"${n}::{kind}[]" for n, (_, kind) in enumerate(columns, arguments + 1))
+    array = "(SELECT ${}::{}[])" if is_small else "${}::{}[]"
+    arrays = ", ".join(array.format(n, kind) for n, (_, kind) in enumerate(columns, arguments + 1))
     names = ", ".join(name for name, _ in columns)
     return sql.format(batch=f"unnest({arrays}) AS batch ({names})", **_DIALECT)
 

@@ -111,7 +111,8 @@ class Registry:
         rows = await self._database.peek(
             f"""SELECT name, address, draining, beats, note, processes_digest,
                        CASE WHEN {is_new} THEN processes END
-                FROM coordinators WHERE $2 = '' OR {{position}}($2, '|' || name || '|') > 0 OR {is_new}
+                FROM coordinators
+                WHERE (SELECT $2 = '') OR {{position}}($2, '|' || name || '|') > 0 OR {is_new}
                 ORDER BY name""",
             *(" ".join(known), "".join(f"|{name}|" for name in only or ())),
         )
