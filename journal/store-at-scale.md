@@ -142,3 +142,67 @@ With 30 coordinators and six gateways the store had 287 to 289 connections of 40
 
 **A wrong guess:** that idle coordinators kept theirs and starved the gateways. Under load the coordinators went from 226 to 205, and the gateways from 58 to 76, with 9 to 16 each. So we changed nothing.
 With 48 and 12, the two that each pool may always keep add up to 240, so it should work, but most pools would be at their least. That was not run. A higher limit needs an upgrade in which standbys go first.
+
+## The store made the tail at full size
+
+The first run at full size (bc41a714: 3,000 sessions, 45 coordinators, 8 gateways, three store nodes of 8 cores, 2 ms between machines, flushes of up to 45 ms) wrote 50,000 tokens/s.
+The slowest 1% waited 6.1 of their 19 s for the store, against 0.17 s at 400 sessions, and some commits stood for 6 s. The primary was 76% busy, and had 303 connections, many of them only seconds old.
+
+We counted every call and round trip by its caller, on [hollow nodes](hollow-lab.md) at a third of that size: 1,000 sessions, 15 coordinators and three gateways. Each round trip got 2 ms more, and each flush 8 ms (`commit_delay`). `pg_stat_statements` timed the planning. Each figure is from one window of 14 s on a busy machine.
+
+| Found | How we knew |
+| --- | --- |
+| Two fifths of the time in statements was planning. A batch of one row always has a cheaper plan than the general one, so PostgreSQL made a new one for each call | A session's read took 1.1 ms to plan and 0.2 ms to run |
+| Pools grew at any overlap, and never shrank while there was room. So 45 coordinators want more than the 300 at which pools stop | 148 connections at a third of the size |
+| At that limit pools both grew and shrank, and each new connection plans everything five times | By the code, and the young processes |
+| Any statement that took 0.4 s made its node dial the primary too, so a busy primary had to start a hundred processes | By the code, and floods of broken handshakes in its log |
+| A pool that could not grow served whoever asked next. An append had no precedence, and could be passed again and again | By the code |
+| Two thirds of the commits only proved a read, and each held a connection for a flush | 520 of 805 a second |
+| An append and a takeover locked the same rows in different orders | Two deadlocks in the log, which names no statement. A test repeats this one |
+
+| At a third of the size | Before | Plans are kept | And all the rest |
+| --- | --- | --- | --- |
+| The primary's cores | 1.48 | 1.26 | 1.27 |
+| Commits a second | 805 | 826 | 699 |
+| Connections | 148 | 160 | 100 |
+| First token, median and slowest 1%, s | 0.14, 0.22 | 0.13, 0.21 | 0.16, 0.26 |
+
+So on a store that has room, only the plans save processor time, and sharing a proof costs a read 2 ms. The rest is for a store that is slow or full.
+
+- **Plans.** A batch of up to 128 rows is passed through a subquery, which hides its size. `plan_cache_mode` would also have changed the plans of backups' large batches.
+- **Order.** A free connection goes to an append or heartbeat, then to the disputes or a barrier, and then to the rest as they asked. Appends and heartbeats have places of their own, and never join a crowd. A connection only for appends would cost 45 more.
+- **Growth.** A coordinator's statement waits 0.1 s for a busy connection before its pool grows, and takes whichever comes first. A spare one is closed after 30 s unused. Pools grow to 75% of the limit, and shrink only beyond 80%.
+- **Searches** ask the other nodes at once, and the primary in use only after 2 s. A name that has moved to a new primary is so found up to 2 s later.
+- **Locks.** Appends, fences and transfers sort their batches. Deletions and withdrawals of many sessions do not, and a deadlock with one still costs 0.1 s and a repeat.
+
+### Why reads may share a proof
+
+A read used to end in a replicated write on its own connection. Now it gives the connection back, and waits for the next append, heartbeat or barrier of its pool (`postgres/proofs.py`). A refusal waits too.
+That write's commit comes later in the log than all that the read saw, so the standby that confirms it has all of that, and a deposed primary gets no confirmation. This needs three things, each with a test in `tests/store/test_sharing.py`:
+
+| Condition | How it is kept | The fault in its test |
+| --- | --- | --- |
+| The write is sent after the read has ended, and commits | It takes the waiting reads just before it is sent. If it fails, they are repeated | An earlier write commits, and a later one is refused |
+| Both go to one server | Each new connection asks when its server started. If that differs, the pool drops them all | A name moves to a new primary, while the deposed one still answers |
+| The server has not restarted in between | The write's connection must have been made before the read was sent, or else the read is repeated | A crash takes the row that was read |
+
+Barriers may overlap once one has taken 0.1 s. The first form allowed two, and on a starved machine reads then took 1.3 s where no statement took 0.9. Now it allows six. The table is of the first form, but its barriers took under 0.1 s.
+
+### What is left
+
+At 70,000 tokens/s the least is about 19,000 changed rows a second at 32 µs, and 175 starts and ends at 2 ms: one core, in about 600 appends, 175 starts and 180 heartbeats a second. Three times the hollow figure is 3.8 cores, so we are not within twice of that.
+Half of it is outside statements: about 5,700 round trips a second, at 0.3 ms each. These were not built:
+
+| Option | Round trips that it would save, by count |
+| --- | --- |
+| A coordinator's five polls as one, and its census with its listing | 540 a second |
+| A start in one statement, in place of five | 700. Its last guard needs a snapshot from after its first lock, so it would be a function in the database |
+| A stream that begins with its start's own request, with no second key check or read | 700 |
+
+### Tests that changed
+
+| Test | What became of it |
+| --- | --- |
+| `test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_mixed_up` | Writes are as before. Reads no longer join a crowd, so its count of one barrier went. It now waits until all 40 have their rows, and finds none returned and at most six barriers waiting. A first form, which allowed four barriers in all, failed once: reads are repeated while a pool grows |
+| `test_a_distant_server_gets_more_connections_and_no_statement_twice` | Quick reads now share connections, so it holds 18 reads and 18 writes on a lock, and sees all 36 there |
+| `test_disputes_are_read_while_other_reads_fill_a_slow_store` | The same, less a line that made the store count as slow, which no read heeds any more |

@@ -18,7 +18,7 @@ from enbanc.store.postgres.database import PostgresDatabase
 from enbanc.store.postgres.servers import LOST, Primary, Servers, dial, glance
 from enbanc.wire.identity.authority import Authority
 from enbanc.wire.identity.credentials import REVOCATIONS_DOCUMENT, Role
-from tests.replica.trio import HOST, Trio
+from tests.replica.trio import HOST, Trio, until
 from tests.store.samples import ROSTER, accepts, append, create, tokens
 
 pytestmark = pytest.mark.heavy
@@ -82,10 +82,14 @@ async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_
     async def held_up(verb: str, count: int) -> list[object]:
         for standby in standbys:
             await trio.stop_intake(standby)
+        answered = database.answers
         calls = [asyncio.create_task(getattr(database, verb)(sql[verb], n)) for n in range(count)]
         async with asyncio.timeout(60):
             while not await peek.fetchval(f"SELECT count(*) {WAITING}"):  # noqa: ASYNC110
                 await asyncio.sleep(0.02)
+        if verb == "read":  # All have their rows, and share the six barriers that may be under way.
+            await until(lambda: database.answers >= answered + min(count, 40))
+            assert await peek.fetchval(f"SELECT count(*) {WAITING}") <= 6
         assert not (await asyncio.wait(calls, timeout=0.2))[0]
         for standby in standbys:
             trio.signal(standby, signal.SIGCONT)
@@ -96,7 +100,8 @@ async def test_statements_that_share_a_wait_for_a_standby_are_neither_early_nor_
     *answers, refusal = await held_up(verb, 41)
     assert [rows[0][0] for rows in answers] == [100 // (40 - n) for n in range(40)]
     assert "division by zero" in str(refusal)
-    assert database.answers - before == 40 + 1  # one barrier for all
+    if verb == "write":
+        assert database.answers - before == 40 + 1  # one barrier for all
     await asyncio.gather(*(database.read("SELECT 1") for _ in range(2)))  # prompt again, so each goes alone
     await held_up("write", 1)  # the connection that the crowd used waits for a standby as before
     await database.close()

@@ -279,5 +279,10 @@ async def test_a_distant_server_gets_more_connections_and_no_statement_twice(
             monkeypatch.setattr("enbanc.store.postgres.database.distance_s", lambda _: 0.03)
             await database.read("SELECT 1")
             database._barrier_s = 0.15
-            rows = await asyncio.gather(*(database.read("SELECT pg_backend_pid()") for _ in range(18)))
-            assert len({pid for [(pid,)] in rows}) == 18
+            holder = await OrdinaryServers(server.address()).dial(server.host)
+            await holder.execute("SELECT pg_advisory_lock(7)")
+            held_up = "SELECT pg_backend_pid(), pg_advisory_xact_lock_shared(7)"
+            calls = asyncio.gather(*(ask(held_up) for ask in [database.read, database.write] * 18))
+            await until(lambda: int(server.sql("SELECT count(*) FROM pg_locks WHERE NOT granted")) == 36)
+            holder.terminate()
+            assert len({pid for [(pid, _)] in await calls}) >= 18

@@ -86,12 +86,20 @@ class Database(Reader, Protocol):
         """As `read`, but it waits for no disk. So what it returns may yet be undone by a failover."""
 
     async def read_urgently(self, sql: str, *arguments: Value) -> Sequence[Row]:
-        """As `read`, but a slow store does not make it wait for other reads. Each may take a connection."""
+        """As `read`, but it goes before other reads."""
 
     async def write(
-        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+        self,
+        sql: str,
+        *arguments: Value,
+        batch: Batch | None = None,
+        repeatable: bool = True,
+        urgent: bool = False,
     ) -> Sequence[Row]:
-        """Returns rows only if it changed some. A `repeatable` write may be sent again after a failover."""
+        """Returns rows only if it changed some. A `repeatable` write may be sent again after a failover.
+
+        An `urgent` one waits for no other statement's turn.
+        """
 
     async def transact(
         self, *statements: Statement, lock: str | None = None, repeatable: bool = True

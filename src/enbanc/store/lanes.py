@@ -28,9 +28,14 @@ class _Lane:
         return await self._usual.read_urgently(sql, *arguments)
 
     async def write(
-        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+        self,
+        sql: str,
+        *arguments: Value,
+        batch: Batch | None = None,
+        repeatable: bool = True,
+        urgent: bool = False,
     ) -> Sequence[Row]:
-        return await self._usual.write(sql, *arguments, batch=batch, repeatable=repeatable)
+        return await self._usual.write(sql, *arguments, batch=batch, repeatable=repeatable, urgent=urgent)
 
     async def transact(
         self, *statements: Statement, lock: str | None = None, repeatable: bool = True

@@ -65,7 +65,7 @@ class Pulse:
         self.beat_at = -math.inf
         """When the store last accepted a heartbeat."""
         self._name = name
-        self._store = Store(connect(store))
+        self._store = Store(connect(store, few=True))
         self._probe = probe
         self._report = report
         self._diagnosis = Diagnosis(probe.latest)

@@ -111,7 +111,12 @@ class Filling:
         return await self.database.read_urgently(sql, *arguments)
 
     async def write(
-        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+        self,
+        sql: str,
+        *arguments: Value,
+        batch: Batch | None = None,
+        repeatable: bool = True,
+        urgent: bool = False,
     ) -> Sequence[Row]:
         return (await self.transact(Statement(sql, arguments, batch), repeatable=repeatable))[0]
 

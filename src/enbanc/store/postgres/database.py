@@ -6,7 +6,7 @@ import functools
 import re
 import time
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
 
 import asyncpg
 
@@ -15,7 +15,8 @@ from enbanc.store.database import Batch, Definition, DropTrigger, Only, Reader, 
 from enbanc.store.errors import Damaged, SnapshotLost, StoreError, Unavailable
 from enbanc.store.integrity.inventory import Loss
 from enbanc.store.postgres.crowds import Crowds, Outcome, Query
-from enbanc.store.postgres.pool import Pool
+from enbanc.store.postgres.pool import Pool, Rank
+from enbanc.store.postgres.proofs import Proofs, Read, Unproven, tell
 from enbanc.store.postgres.servers import LOST, NODES_SETTING, Connection, Nodes, distance_s, fetch
 
 PATIENCE_S = 15.0
@@ -23,9 +24,11 @@ PATIENCE_S = 15.0
 _READERS, _WRITERS = 6, 10
 _FEW = 3
 """Readers, and writers, for a node that has only a few statements under way."""
+_SHARING_S, _FEW_SHARING_S = 0.01, 0.1
+"""For so long a statement waits for a busy connection. Nodes with few are many, and must fit the server."""
 _RETRY_S = 0.05
 _SLOW_BARRIER_S = 0.1
-"""Beyond this, statements share connections, or the pool could not carry 400 sessions."""
+"""Beyond this, writes share connections, or the pool could not carry 400 sessions."""
 _SHARING_TRIPS = 4
 """What sharing adds to a statement, in round trips. So a distant server's barrier may take as much longer."""
 _FAR_S, _FAR_TIMES = 0.004, 3
@@ -105,8 +108,8 @@ class PostgresDatabase:
 
     A statement is never cancelled, because a commit that is cancelled while it waits for a standby
     becomes visible and reports success. And a statement that may have written nothing is followed by
-    a replicated write on the same connection. That makes all it saw durable, and proves that the
-    server has not been deposed.
+    a replicated write on the same server. That makes all it saw durable, and proves that the server has
+    not been deposed. Reads share that write: see `Proofs`.
     """
 
     def __init__(
@@ -116,16 +119,15 @@ class PostgresDatabase:
         """Counts the primary's answers to statements. They go on, however slow, unless it is out of reach."""
         self._servers = servers
         self._patience_s = patience_s
-        self._pool = Pool(servers, yielding=yielding)
+        self._pool = Pool(servers, yielding=yielding, sharing_s=_FEW_SHARING_S if few else _SHARING_S)
         readers, writers = (_FEW, _FEW) if few else (_READERS, _WRITERS)
         self._readers, self._writers = asyncio.Semaphore(readers), asyncio.Semaphore(writers)
+        self._urgent_readers, self._urgent_writers = asyncio.Semaphore(_FEW), asyncio.Semaphore(_FEW)
         self._if_far = ([self._readers] * readers + [self._writers] * writers) * (_FAR_TIMES - 1)
         self._running: set[asyncio.Task[object]] = set()
         self._closed = False
-        self._crowds = {
-            slots: Crowds(functools.partial(self._together, slots))
-            for slots in (self._readers, self._writers)
-        }
+        self._crowds = Crowds(self._together)
+        self._proofs = Proofs(lambda: self._launch(self._proving()))
         self._barrier_s = self._distance_s = 0.0
 
     async def define(self, statements: Sequence[Step], *, patience_s: float | None = None) -> None:
@@ -157,27 +159,36 @@ class PostgresDatabase:
         await self._run(work, self._writers, repeatable=True, patience_s=_REINDEX_PATIENCE_S)
 
     async def read(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
-        return await self._ask(_query(sql, arguments, batch), self._readers, repeatable=True)
+        return await self._read(_query(sql, arguments, batch), self._readers)
 
     async def peek(self, sql: str, *arguments: Value, batch: Batch | None = None) -> Sequence[Row]:
         work = functools.partial(self._fetch, query=_query(sql, arguments, batch))
         return await self._run(work, self._readers, repeatable=True)
 
     async def read_urgently(self, sql: str, *arguments: Value) -> Sequence[Row]:
-        """A slow store has crowds in the readers' places, so it then takes a writer's."""
-
-        async def work(connection: Connection) -> Sequence[Row]:
-            rows = await self._fetch(connection, _query(sql, arguments, None))
-            await self._barrier(connection)
-            return rows
-
-        slots = self._writers if self._barrier_s > _SLOW_BARRIER_S else self._readers
-        return await self._run(work, slots, repeatable=True)
+        return await self._read(_query(sql, arguments, None), self._urgent_readers)
 
     async def write(
-        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+        self,
+        sql: str,
+        *arguments: Value,
+        batch: Batch | None = None,
+        repeatable: bool = True,
+        urgent: bool = False,
     ) -> Sequence[Row]:
-        return await self._ask(_query(sql, arguments, batch), self._writers, repeatable)
+        query = _query(sql, arguments, batch)
+        is_slow = self._barrier_s > _SLOW_BARRIER_S + _SHARING_TRIPS * self._distance_s
+        if is_slow and repeatable and not urgent:
+            if not isinstance(outcome := await self._crowds.join(query), Exception):
+                return outcome
+            _judge(outcome, repeatable)
+
+        async def work(connection: Connection) -> Sequence[Row]:
+            if not (rows := await self._fetch(connection, query)):
+                await self._barrier(connection)
+            return rows
+
+        return await self._run(work, self._urgent_writers if urgent else self._writers, repeatable)
 
     async def transact(
         self, *statements: Statement, lock: str | None = None, repeatable: bool = True
@@ -235,21 +246,18 @@ class PostgresDatabase:
         if self._running:
             await asyncio.wait(self._running)
 
-    async def _ask(self, query: Query, slots: asyncio.Semaphore, repeatable: bool) -> Sequence[Row]:
-        if repeatable and self._barrier_s > _SLOW_BARRIER_S + _SHARING_TRIPS * self._distance_s:
-            if not isinstance(outcome := await self._crowds[slots].join(query), Exception):
-                return outcome
-            _judge(outcome, repeatable)
+    async def _read(self, query: Query, slots: asyncio.Semaphore) -> Sequence[Row]:
+        """It gives up its connection and its place before it waits for its proof."""
+        newest = 0
 
         async def work(connection: Connection) -> Sequence[Row]:
-            rows = await self._fetch(connection, query)
-            if not (slots is self._writers and rows):
-                await self._barrier(connection)
-            return rows
+            nonlocal newest
+            newest = self._pool.newest
+            return await self._fetch(connection, query)
 
-        return await self._run(work, slots, repeatable)
+        return await self._run(work, slots, repeatable=True, prove=lambda: self._proofs.wait(newest))
 
-    async def _together(self, slots: asyncio.Semaphore, queries: Callable[[], list[Query]]) -> list[Outcome]:
+    async def _together(self, queries: Callable[[], list[Query]]) -> list[Outcome]:
         """Each commits, or is refused, by itself. One barrier then makes them all durable."""
         outcomes: list[Outcome] = []
         await asyncio.sleep(min(self._barrier_s / 4, _SLOW_BARRIER_S))  # so that a connection is always free
@@ -271,7 +279,7 @@ class PostgresDatabase:
             await self._barrier(connection)
             return []
 
-        await self._run(work, slots, repeatable=True)
+        await self._run(work, self._writers, repeatable=True)
         return outcomes
 
     async def _fetch(self, connection: Connection, query: Query) -> Sequence[Row]:
@@ -294,7 +302,12 @@ class PostgresDatabase:
             self._if_far.pop().release()
 
     async def _run(
-        self, work: _Work, slots: asyncio.Semaphore, repeatable: bool, patience_s: float | None = None
+        self,
+        work: _Work,
+        slots: asyncio.Semaphore,
+        repeatable: bool,
+        patience_s: float | None = None,
+        prove: Callable[[], Awaitable[Exception | None]] | None = None,
     ) -> Sequence[Row]:
         trouble, patience_s = "", patience_s or self._patience_s
         try:
@@ -303,15 +316,18 @@ class PostgresDatabase:
                     attempt = await self._start(work, slots)
                     await asyncio.wait([attempt])  # unlike awaiting it, this passes no cancellation on
                     outcome = attempt.result()
+                    if prove and not isinstance(outcome, ConnectionError):
+                        outcome = await prove() or outcome
                     if not isinstance(outcome, Exception):
                         return outcome
-                    trouble = f"{_judge(outcome, repeatable)}; "
-                    await asyncio.sleep(_RETRY_S)
+                    if not isinstance(outcome, Unproven):
+                        trouble = f"{_judge(outcome, repeatable)}; "
+                        await asyncio.sleep(_RETRY_S)
         except TimeoutError:
             trouble += self._servers.report()
             raise Unavailable(f"{self._servers.silence} in {patience_s:g} s ({trouble})") from None
 
-    async def _start(self, work: _Work, slots: asyncio.Semaphore) -> asyncio.Task[Sequence[Row] | Exception]:
+    async def _start(self, work: _Work, slots: asyncio.Semaphore) -> asyncio.Task[Outcome]:
         await slots.acquire()
         try:
             while not (self._closed or self._pool.primary):
@@ -321,16 +337,48 @@ class PostgresDatabase:
         except BaseException:
             slots.release()
             raise
-        attempt = asyncio.create_task(self._attempt(work))
-        self._running.add(attempt)
-        attempt.add_done_callback(self._running.discard)
+        if slots is self._urgent_writers:
+            self._proofs.expect_after(attempt := self._launch(self._proving(work)))
+        else:
+            rank = Rank.URGENT if slots is self._urgent_readers else Rank.USUAL
+            attempt = self._launch(self._attempt(work, rank, commits=slots is self._writers))
         attempt.add_done_callback(lambda _: slots.release())
         return attempt
 
-    async def _attempt(self, work: _Work) -> Sequence[Row] | Exception:
+    def _launch(self, attempt: Coroutine[None, None, Outcome]) -> asyncio.Task[Outcome]:
+        self._running.add(task := asyncio.create_task(attempt))
+        task.add_done_callback(self._running.discard)
+        return task
+
+    async def _proving(self, write: _Work | None = None) -> Outcome:
+        """An urgent write, or else a barrier, for the reads that wait when it gets its connection."""
+        reads: list[Read] = []
+
+        async def work(connection: Connection) -> Sequence[Row]:
+            reads.extend(self._proofs.take(self._pool.numbers[connection]))
+            if write:
+                return await write(connection)
+            if reads:  # An urgent write may have taken them meanwhile.
+                await self._barrier(connection)
+            return []
+
+        verdict: Exception | None = Unproven()
         try:
-            async with self._pool.borrow() as connection:
+            outcome = await self._attempt(work, Rank.FIRST if write else Rank.URGENT, commits=True)
+            if not isinstance(outcome, Exception):
+                verdict = None
+            elif not write:  # A write's own trouble is no answer to a read.
+                verdict, reads = outcome, reads or self._proofs.take()
+            return outcome
+        finally:
+            tell(reads, verdict)
+
+    async def _attempt(self, work: _Work, rank: Rank, *, commits: bool) -> Outcome:
+        try:
+            async with self._pool.borrow(rank) as connection:
                 try:
+                    if not commits:
+                        return await work(connection)
                     rows = await _heeding_warnings(work, connection)
                     await self._servers.vouch(connection)
                     return rows

@@ -40,6 +40,9 @@ _POLL_S = 0.1
 _CONNECT_S = 3.0
 _FORGOTTEN_S = 3.0
 """How long the remembered nodes may all be silent before those of the address are tried."""
+_SPARED_S = 2.0
+"""A search leaves the primary in use alone for so long. It is mostly just busy, and if every node dialled it
+then, it would have to start a hundred processes as well."""
 _SETTINGS = {
     "application_name": "enbanc",
     "synchronous_commit": "on",
@@ -281,19 +284,25 @@ class Nodes(abc.ABC):
     def report(self) -> str:
         return "; ".join(f"{node}: {trouble}" for node, trouble in self._troubles.items())
 
-    async def find_primary(self, newer_than: int = 0, dial: Dial | None = None) -> Primary:
+    async def find_primary(
+        self, newer_than: int = 0, dial: Dial | None = None, busy: Callable[[str], bool] = lambda _: False
+    ) -> Primary:
         """Asks all nodes at once, for as long as it takes, so that a frozen one delays nothing.
 
         Raises `Unfit` only at the start: to a running node, that is one more outage to wait out.
         """
         searches: dict[str, asyncio.Task[Primary]] = {}
         found: set[asyncio.Task[Primary]] = set()
+        spared_until = time.monotonic() + _SPARED_S
         try:
             while not found:
                 for node in self._troubles:
-                    if node not in searches:
+                    if node not in searches and not (busy(node) and time.monotonic() < spared_until):
                         asking = self._await_primary(node, newer_than, dial or self.dial)
                         searches[node] = asyncio.create_task(asking)
+                if not searches:
+                    await asyncio.sleep(2 * _POLL_S)
+                    continue
                 found, _ = await asyncio.wait(
                     searches.values(), timeout=2 * _POLL_S, return_when=asyncio.FIRST_COMPLETED
                 )

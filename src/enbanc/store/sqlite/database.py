@@ -107,7 +107,12 @@ class SqliteDatabase:
         return await self.read(sql, *arguments)
 
     async def write(
-        self, sql: str, *arguments: Value, batch: Batch | None = None, repeatable: bool = True
+        self,
+        sql: str,
+        *arguments: Value,
+        batch: Batch | None = None,
+        repeatable: bool = True,
+        urgent: bool = False,
     ) -> Sequence[Row]:
         return _last(await self._writer.ask(_statements(sql, arguments, batch)))
 

@@ -119,9 +119,10 @@ class Ledger:
             f"""UPDATE live SET owner = $1, epoch = live.epoch + 1 FROM {{batch}}
                 WHERE {_AT_EPOCH} RETURNING live.id""",
             owner,
-            batch=Batch("id TEXT, epoch INTEGER", [(lease.session, lease.epoch) for lease in leases]),
+            batch=Batch("id TEXT, epoch INTEGER", sorted((lease.session, lease.epoch) for lease in leases)),
         )
-        return [session for (session,) in rows]
+        moved = {session for (session,) in rows}
+        return [lease.session for lease in leases if lease.session in moved]
 
     async def fail(self, session: str, owner: str, failure: str) -> None:
         """Ends an owner's session where it stands, without reading it."""
@@ -150,10 +151,10 @@ class Ledger:
         )
 
     async def _save(self, sessions: list[str], by_session: dict[str, Append], known: str) -> set[str]:
-        appends = [by_session[session] for session in sessions]
+        appends = [by_session[session] for session in sorted(sessions)]
         batch = Batch(_APPEND_COLUMNS, [_row(x, x.session not in self._presumed) for x in appends])
         try:
-            rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False)
+            rows = await self._database.write(_APPEND, known, batch=batch, repeatable=False, urgent=True)
             self._presumed.difference_update(sessions)
             return {session for (session,) in rows}
         except Unavailable as error:
@@ -203,6 +204,7 @@ It starts from every listed name, so that no stale entry of the index can make i
 _APPEND_COLUMNS = """id TEXT, epoch INTEGER, start INTEGER, stop INTEGER, opening {blob}, segment {blob},
                      dropped FLOAT, finish_reason TEXT, failure TEXT, cached INTEGER"""
 _AT_EPOCH = "live.id {is_batch_id} AND (live.id = batch.id) IS TRUE AND live.epoch = batch.epoch"
+"""Rows are locked in the batch's order. Every batch is sorted by id, so no two writes wait for each other."""
 _AT_START = f"{_AT_EPOCH} AND live.count = batch.start"
 _APPEND = f"""
     UPDATE live SET count = batch.stop,

@@ -99,6 +99,7 @@ class Registry:
                         THEN coordinators.processes ELSE $5 END
                 RETURNING 1""",  # A write that returns no row is followed by a second.
             *(name, address, draining, note, *_encoded(heard)),
+            urgent=True,
         )
 
     async def peers(self, only: Iterable[str] | None = None) -> list[Coordinator]:
