@@ -54,3 +54,18 @@ The other tests of a told wait judge it once it exists, as intended.
 Two lesser promises are narrower, and say so: a takeover by another cell reads texts again, and a contract is cached twice only while there is room.
 
 No metric of 15a38c7f is gone, and the only setting and flag that are gone had their steps. The changelog lacked three: for programs that count coordinators or links, for the port that `enbanc prepare` adds, and for the simulator's removed constants.
+
+## What landed later, up to cdf94ae3
+
+These were only read, and not run.
+
+| Change | Verdict |
+| --- | --- |
+| `test_statements_that_share_a_wait_for_a_standby…` | As strict for safety: no read may return before a standby has its rows. One barrier for all reads became at most six at once, with the design |
+| `test_a_distant_server_gets_more_connections…` | Stricter: 36 statements must be at the server together |
+| `test_disputes_are_read_while_other_reads_fill…` | As strict. The line that went no longer bears on reads |
+| `test_lost_pages.py` | As strict. It ignores `wait_reason` only when that is `queue`, as it does the place |
+| `test_the_base_of_a_clusters_adapters_is_tuned…` | **Eased, and left so.** It trains twice as long for the same gain of 5 points, since one draw gained 4.8. It is no fault test, and would no longer notice learning at half the speed. A fixed draw would allow the old length |
+| The known issue of few sessions admitted on two cores | Dropped with the old gate. Its smaller case is mended, and the one sighting was never repeated |
+
+The checker found no hole in [the argument for shared proofs](store-at-scale.md#why-reads-may-share-a-proof). It needs one thing that it does not list: an urgent write that returns rows must have changed a logged table, or its commit waits for no standby. Appends and heartbeats, the only two, both do.
