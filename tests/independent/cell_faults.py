@@ -135,6 +135,9 @@ class CellFaults(Faults):
         folder = self.cluster.directory / f"newcomer-{next(self._newcomers)}"
         text = self._settings(like).read_text()
         identity = tomllib.loads(text)["identity"]
+        settings = (tomllib.loads(self._settings(x).read_text()) for x in self.cluster.nodes("coordinator"))
+        # In a large cluster the lab lists just one, where a firm would list a front.
+        text = re.sub(r"\ncoordinators = .*", f"\ncoordinators = {[x['listen'] for x in settings]}", text)
         shutil.copytree(identity, folder, ignore=shutil.ignore_patterns("*.json", "accused-*"))
         (file := folder / "worker.toml").write_text(
             text.replace(identity, str(folder)).replace(like.data_dir, str(folder))
