@@ -220,6 +220,16 @@ def test_a_busy_witness_that_vouches_in_two_rounds_of_three_is_enough_in_any_cel
     assert bench.moved == {"cut_off": SESSIONS}
 
 
+@pytest.mark.parametrize("cell", [0, 1])
+def test_one_that_has_lost_a_firms_last_link_gives_way_to_one_whose_echoes_are_only_late(cell: int) -> None:
+    bench = Bench("ab")
+    bench["b"].cell = cell
+    bench.deafen("ab", "north")
+    assert bench.rounds("ab", LONG) == {"a": SESSIONS}
+    bench["a"].echoes["north"] = -math.inf
+    assert bench.rounds("ab", 24) == {"b": SESSIONS}
+
+
 @pytest.mark.parametrize("head_start", [0, 1, 2])
 @pytest.mark.parametrize("first_back", ["a", "b"])
 def test_nothing_moves_when_a_firm_goes_and_returns_for_everyone_at_nearly_the_same_time(

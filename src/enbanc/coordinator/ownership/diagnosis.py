@@ -138,19 +138,26 @@ class Diagnosis:
                 if vitals.polled_at - echoed_at >= _LATE_S + LAGS_ALLOWED * lag_s:
                     far = 0 if "/" in firm else _FAR_WITNESS  # Other cells have other servers.
                     gains: dict[str | None, float] = {
-                        note.address: weight if note.rosters[roster].hears(firm) else -weight
+                        note.address: weight if _vouches(note.rosters[roster], firm, echoed_at) else -weight
                         for note in others
                         if roster in note.rosters and (weight := 1 if note.cell == cell else far)
                     }
                     tallies = before.get((roster, firm), {None: 0})
                     self._witnesses[roster, firm] = {
-                        name: _bounded(tallies.get(name, tallies[None]) + gains.get(name, -1))
+                        name: _counted(tallies.get(name, tallies[None]), gains.get(name, -1))
                         for name in tallies.keys() | {name for name, gain in gains.items() if gain > 0}
                     }
         self._missed = {key: max(tallies.values()) for key, tallies in self._witnesses.items()}
 
 
-def _bounded(tally: float) -> float:
+def _vouches(witness: Hearing, firm: str, echoed_at: float) -> bool:
+    """On a crowded machine its echoes are late. But if we have no link at all, any link is better."""
+    return witness.hears(firm) or (echoed_at == -math.inf and witness.reach == Reach.WHOLE)
+
+
+def _counted(tally: float, gain: float) -> float:
+    """Below zero another cell's word counts in full, so that only the verdict itself takes longer."""
+    tally += 1 if gain > 0 and tally <= -1 else gain
     return min(max(tally, -_MEMORY_ROUNDS), _MEMORY_ROUNDS)
 
 
