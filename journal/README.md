@@ -237,6 +237,7 @@ Each gives the problem, the options with their numbers, and the wrong guesses. T
 | [check-models](check-models.md) | Thoughts, votes and lasting disputes under neighbouring inputs, which found a leak and three regressions |
 | [check-names](check-names.md) | Hides, names and the name search under neighbouring inputs, which found two leaks and a regression |
 | [check-faults](check-faults.md) | Late probes and coarse lists under faults, and a verdict on each changed fault test |
+| [check-cells](check-cells.md) | Cells, servers without numbers and guided sessions under faults, which found a dispute that could be shed and a cell that kept its sessions |
 | [check-redesigned-tests](check-redesigned-tests.md) | A verdict on each test that cells, holdings, feeds, one table and admission by costs changed, which found two regressions and an open bug |
 | [check-guided](check-guided.md) | Guided output with real schemas, masking and crashes, which found three leaks and four wrong answers |
 | [chaos-runs](chaos-runs.md) | What each fault cost the first release |

@@ -219,6 +219,12 @@ async def test_a_server_in_dispute_gets_no_clean_number_while_a_neighbour_has_it
     await until(lambda: worker.routes and neighbour.worker.routes)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-2: it passes for a second replica")
+async def test_a_successor_that_starts_before_a_server_in_dispute_has_ended_is_not_used(firm: Firm) -> None:
+    await firm.accuse(await firm.start("settings", "host", own_disk=False))
+    assert not (await firm.start("settings", "host", own_disk=False)).worker.routes
+
+
 async def test_a_quick_restart_does_not_outrun_the_news_of_the_crash(firm: Firm, monkeypatch) -> None:
     monkeypatch.setattr(fleet, "_PATIENCE_S", 60.0)
     await firm.accuse(faulty := await firm.start("host"))
