@@ -39,8 +39,10 @@ It had eight cores of a machine whose load average was between 50 and 160 for mo
 | 5 | 4 | SQLite | Those of run 1, with two cuts and one kill | 1,118 | 153,782 | 19: 24 sessions stood through a cut |
 | 6 | 4 | SQLite | Run 5's seed and first three faults | 475 | 64,191 | 20 |
 | 7 | 2 | PostgreSQL | Four servers go wrong in a takeover; a deposed primary; one that spares its probes | 1,140 | 157,728 | 19: four wrong tokens, see below |
+| 8 | 2 | PostgreSQL | A deposed primary, and a killed one | 334 | 42,425 | 20 |
+| 9 | 2 | SQLite | A cell cut, and frozen | 246 | 36,442 | 20 |
 
-Runs 1 to 3 had ff680ba1, though processes that restarted late in 1 and 2 had the first fix below. Runs 4 and 5 had the first two fixes, and 6 and 7 all three.
+Runs 1 to 3 had ff680ba1, though processes that restarted late in 1 and 2 had the first fix below. Runs 4 and 5 had the first two fixes, and 6 and 7 all three. Runs 8 and 9 had cf0f7d53, where a node's reads share a proof of the primary.
 Four cells were two firms of twelve servers and eight coordinators, which is enough for a lone steward and for reading only the neighbours.
 In runs 2 and 7 a script outside the project made a server answer with another firm's model. Its first wrong batch spared its probe, or else all did.
 In run 7 the server that spared its probes changed a token in four sessions. Provenance names it for each, and all four were shown before its dispute, which came after 1.7 s. The guarantees allow that.
@@ -73,7 +75,7 @@ A coordinator gives way once some witness has vouched for the firm in enough rou
 - A tally falls to -8 while nobody vouches, and took 32 rounds to reach a verdict from there. Below zero, another cell's word now counts in full.
 
 The first two each have a test in `test_ownership.py` that failed without the change, and the second's limit of 24 rounds holds the third. That late echoes were the cause in run 5 is inferred from the code and the logs.
-In run 6 the cell gave way after about 4 s. The load average was nearer 80 than 160 then, so that one run proves little.
+In run 6 the cell gave way after about 4 s. The load average was nearer 80 than 160 then, so that one run proves little. In run 9 the longest pause was still 8.9 s, and the manual's 3 s were never seen.
 
 ## Not run
 
