@@ -209,6 +209,34 @@ These are the medians of three runs. Each new one is outside the range of the ru
 One figure got worse: the first token's p99 is 1.43 to 1.44 s, against 1.34 and 1.36 s in the two quiet runs before.
 Four servers a firm make one cell, so these runs say nothing of several. [full-size](full-size.md) has those.
 
+### With four coordinators on both sides
+
+How much of that is the number of coordinators? A second comparison gave both commits `--up '--coordinators 4'`, on another machine of the same kind. 327ed3aa is eleven commits after ff680ba1.
+All 300 compared sessions equalled the reference. Every run is here.
+
+| Seed | Commit | Slowest 1% | Median | Total tokens/s | Queued | Bytes a token: up, down | Coordinators' cores for 10,000 tokens/s | Share of the processor that the host took |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7801 | 5aa885ad | 0 | 0 | 550 | 436 | 2,499, 1,254 | 39 | **45%** |
+| 7802 | | 17.39 | 19.34 | 7,777 | 0 | 738, 630 | 4.4 | 0.2% |
+| 7803 | | 17.14 | 19.93 | 7,979 | 0 | 754, 642 | 4.4 | None |
+| 7801 | 327ed3aa | 5.72 | 7.87 | 3,197 | 0 | 697, 526 | 7.8 | **32%** |
+| 7802 | | 19.23 | 21.62 | 8,664 | 0 | 748, 581 | 3.5 | None |
+| 7803 | | 18.76 | 21.55 | 8,642 | 0 | 743, 581 | 3.6 | None |
+
+The host spoilt the first pair, so these are means of two quiet runs. The first row is from the comparison above, with other seeds, and was not run in turn with the rest.
+
+| | Slowest 1% | Median | Coordinators' cores for 10,000 tokens/s |
+| --- | --- | --- | --- |
+| 5aa885ad, six coordinators | 17.4 | 19.8 | 5.6 |
+| 5aa885ad, four | 17.3 | 19.6 | 4.4 |
+| 327ed3aa, four | 19.0 | 21.6 | 3.5 |
+
+- **With the same number, the new code is 10% quicker,** and its coordinators cost a fifth less. That is all of its changes together. These runs do not time cells by themselves.
+- **Four in place of six gives the old code no speed,** but it does give over half of the saving in coordinators' cores.
+  [One run of each](cheaper-coordinator.md#on-the-full-cluster) had that step at 7% on newer code. So it may pay only together with the other changes. The newest code was not run with six.
+- **On a starved machine** the old admission queued 436 sessions, and the median session got nothing. The new one queued none, and its slowest 1% kept 73% of the median's speed, though a typical session waited for its coordinator for 42% of its time.
+  The host took different shares, and each is one run, so this is no fair comparison.
+
 ## The table, at ff680ba1
 
 Seeds 7701, 7702 and 7703, all with a quiet host.
@@ -262,6 +290,6 @@ Seeds 7701, 7702 and 7703, all with a quiet host.
 1. **The fixed time of passes and stalls** is still 47% of a server's time, and tokens get 44%, up from 40 to 41%. Most of that gain came out of waiting, of which 9% is left. The slowest 1% need 11% more speed to reach 21, which the median now has.
 2. **Drafts that lose.** A firm scores 2.2 tokens for each that is written, where the limit counts one. The drafter guesses 74%.
 3. **Coordinators** must take a sixth less to meet their floor. Four of them cost less than six, but a typical session now waits for its own for 5 to 7% of its time, against 3% in the quiet runs of 5aa885ad.
-   That wait may include the 5 ms between polls, and these runs cannot tell.
+   With four, 5aa885ad waited for 4 to 6%, so most of that comes with the number.
 
 Bytes, the store and the gateway are not in the way at this size. At 3,000 sessions [the store and the coordinators are](full-size.md).
