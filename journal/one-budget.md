@@ -93,6 +93,16 @@ Case 3 of the sweep failed: behind a slow firm, with prompts of 300 to 4,000 tok
 | By length over wait, unless a text is long | 1.8 | 1.9, 2.0 |
 | **Longest wait first, unless a text is long** | 6.2 | Not run. It differs from the last row only with no long text |
 
+**That was not the whole cause (STOP-97).** Cases 7 and 9, which CI did not run, hold at 5aa885ad. With the fourth order both failed, and with the last, case 9 still does and case 7 was not run. Each has a firm that is slow and on a thin link.
+
+| Case 9 | Slowest 1% / median | Longest wait for a first token |
+| --- | --- | --- |
+| As it is | 0 / 7.3 | 83 s, and it never came |
+| A reading lasts twice a pass that writes, in place of half | 1.2 / 6.6 | 63 s |
+| Only a long text gives reading passes of its own | 3.4 / 5.3 | 30 s among the slowest |
+
+The last restores the old figure of 3.4. But it undoes the rule for bursts above, so it is not landed until both have been run on the same cases. The sweep has admission turned off.
+
 ## What stands in the way
 
 The ratio's floor of 2 is **missed** at p90, and met at the median. By size, the p90 is 1.0 under 4,000 tokens, 4.5 up to 12,000, and 7 to 8 above. Servers are idle for 3% of the time:
